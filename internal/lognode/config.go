@@ -37,6 +37,7 @@ type Config struct {
 	FileSize          node.ByteSize
 	BufferedWrites    bool
 	CommitInterval    time.Duration
+	TrustsDisk        node.DiskTrust
 	// FileSystem holds the WAL. Nil selects the operating system's.
 	FileSystem wal.FileSystem
 
@@ -65,6 +66,7 @@ func DefaultConfig() Config {
 
 // RegisterFlags binds the settings to flags.
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	c.TrustsDisk.RegisterFlag(flags)
 	flags.IntVar(&c.WorkerCount, "workers", c.WorkerCount, "maximum number of goroutines that drive the Raft groups")
 	flags.DurationVar(&c.FailureTimeout, "failure-timeout", c.FailureTimeout, "time without a probe response after which a log peer counts as failed")
 	flags.DurationVar(&c.PeerGracePeriod, "peer-grace-period", c.PeerGracePeriod, "time for which a starting node waits for absent peers to confirm that its disk is current")

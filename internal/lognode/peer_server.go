@@ -14,6 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peer"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/startup"
 )
 
 // peerServer serves other log nodes.
@@ -61,6 +62,17 @@ func (s *peerServer) Probe(call peerpb.Peer_ProbeServer) error {
 // GetSyncCounter implements peerpb.PeerServer.
 func (s *peerServer) GetSyncCounter(_ context.Context, request *peerpb.GetSyncCounterRequest) (*peerpb.SyncCounter, error) {
 	return s.node.syncCounters.Get(request.Node), nil
+}
+
+// DeclareLost implements peerpb.PeerServer.
+func (s *peerServer) DeclareLost(ctx context.Context, request *peerpb.DeclareLostRequest) (*peerpb.StartProgress, error) {
+	s.node.start.DeclareLost(request.Nodes)
+	state := s.node.start.GetState()
+	progress := &peerpb.StartProgress{State: string(state), IsComplete: state == startup.Voting, CatalogRevision: s.node.runtime.Catalog.GetState().Revision}
+	if state == startup.VerifyingReplicas {
+		progress.AwaitedNodes = s.node.listAwaitedNodes(ctx)
+	}
+	return progress, nil
 }
 
 // StoreExclusion implements peerpb.PeerServer.

@@ -40,7 +40,7 @@ func (n *logNode) reportReadiness() {
 	for start := time.Now(); n.ctx.Err() == nil; time.Sleep(group.TickInterval / 2) {
 		if current := n.listAwaitedNodes(n.ctx); !slices.Equal(current, awaitedNodes) {
 			if awaitedNodes = current; len(current) > 0 {
-				n.logger.Warn("replicas wait for log nodes that may hold the only copy of acknowledged writes; start those nodes or run `veclog recover`", "awaited_nodes", current)
+				n.logger.Warn("replicas wait for log nodes that may hold the only copy of acknowledged writes; start those nodes or, if they are lost, run `veclog declare-lost`", "awaited_nodes", current)
 			}
 		}
 		missing := n.host.Catalog.ListMissingReplicas()

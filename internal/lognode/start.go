@@ -27,7 +27,10 @@ type startEnvironment struct {
 }
 
 func (n *logNode) newStartMachine(ctx context.Context) *startup.Machine {
-	config := startup.Config{ClusterID: n.runtime.Catalog.GetState().ClusterID, Counters: &n.syncCounters, Operations: &verificationOperations{node: n}}
+	config := startup.Config{
+		ClusterID: n.runtime.Catalog.GetState().ClusterID, Counters: &n.syncCounters, Operations: &verificationOperations{node: n},
+		TrustsDisk: bool(n.config.TrustsDisk),
+	}
 	return startup.NewMachine(config, startEnvironment{n, ctx})
 }
 

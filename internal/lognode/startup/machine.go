@@ -13,6 +13,8 @@ package startup
 import (
 	"errors"
 	"fmt"
+	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -78,9 +80,11 @@ type Config struct {
 	ClusterID  string
 	Counters   *diskcheck.Counters
 	Operations verification.Operations
+	// TrustsDisk is node.DiskTrust. It treats every peer as declared lost.
+	TrustsDisk bool
 }
 
-// Machine is the start of one process. Only GetState may be called concurrently with its other methods.
+// Machine is the start of one process. Only GetState and DeclareLost may be called concurrently with its other methods.
 type Machine struct {
 	// Disk, Verifier and Excluder are set once RunUntilVerifying has succeeded.
 	Disk     *metapb.LogDisk
@@ -90,7 +94,9 @@ type Machine struct {
 	config      Config
 	environment Environment
 	state       atomic.Value
-	store       *logstore.Store
+	// lostNodes is the set of the names that DeclareLost has received.
+	lostNodes sync.Map
+	store     *logstore.Store
 	// check is nil before CheckingRegistration.
 	check *diskcheck.Check
 	// rejection is the reason for QuarantiningStore, or nil.
@@ -118,6 +124,19 @@ func NewMachine(config Config, environment Environment) *Machine {
 
 // GetState returns the current state.
 func (m *Machine) GetState() State { return m.state.Load().(State) }
+
+// DeclareLost ends the waits for nodes while they are silent. It lasts as long as the process, whose waits all concern the writes of
+// earlier processes. A later start waits again, because the nodes may have returned and acknowledged more.
+func (m *Machine) DeclareLost(nodeNames []string) {
+	for _, name := range nodeNames {
+		m.lostNodes.Store(strings.Clone(name), true)
+	}
+}
+
+func (m *Machine) mayVoteWithout(peerName string) bool {
+	_, isLost := m.lostNodes.Load(peerName)
+	return isLost || m.config.TrustsDisk
+}
 
 func (m *Machine) setState(next State) {
 	if previous := m.state.Swap(next).(State); previous != next {
@@ -247,7 +266,8 @@ func (m *Machine) recordStart() (State, error) {
 	}
 	// A new store has had no disk check, and keeps every exclusion.
 	hasReturned := func(name string) bool { return wasUsed && m.config.Counters.GetUnconfirmedStart(name) == nil }
-	m.Verifier = verification.NewVerifier(host, m.config.Operations, records.Exclusions, records.FirstVersion)
+	m.Verifier = verification.NewVerifier(host, m.config.Operations, records.Exclusions, records.FirstVersion, m.mayVoteWithout)
 	m.Excluder = verification.NewExcluder(host, m.config.Operations, previous, records.FirstVersion, hasReturned)
+	m.Excluder.AddsNoPeers = m.config.TrustsDisk
 	return VerifyingReplicas, m.Excluder.StoreInitialExclusions(m.environment.PutExclusions)
 }

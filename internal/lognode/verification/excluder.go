@@ -16,6 +16,9 @@ const witnessedExclusionDelay = 3 * time.Second
 
 // Excluder maintains a node's metapb.LogExclusions. Calls of its methods must be serial.
 type Excluder struct {
+	// AddsNoPeers suits a node whose start needs no exclusion. It spares a returned peer the wait for a readmission.
+	AddsNoPeers bool
+
 	host       *group.Host
 	operations Operations
 	// current is immutable. Unless isStored is set, the metadata may hold it or an earlier version.
@@ -185,7 +188,7 @@ func (e *Excluder) storeOnWitnesses(peerName string) {
 
 func (e *Excluder) tryExclusion(p *group.Peer) {
 	recoveryCount := p.GetRecoveryCount()
-	if p.IsAvailable() || e.host.Catalog.IsOpeningGroups() {
+	if e.AddsNoPeers || p.IsAvailable() || e.host.Catalog.IsOpeningGroups() {
 		return
 	}
 	c := e.candidates[p]

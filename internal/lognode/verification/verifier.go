@@ -39,6 +39,8 @@ type Verifier struct {
 	// exclusions holds the records of all log nodes at the start, by name. firstVersion exceeds every version of an earlier process.
 	exclusions   map[string]*metapb.LogExclusions
 	firstVersion uint64
+	// mayVoteWithout reports whether the operator has vouched that this node lacks nothing that only a silent peer holds.
+	mayVoteWithout func(peerName string) bool
 	// storedVersions and revokedVersions hold the highest reported version for each result of formatRevocationKey.
 	storedVersions, revokedVersions map[string]uint64
 	replicas                        map[*group.Group]*evidence
@@ -53,9 +55,9 @@ type evidence struct {
 }
 
 // NewVerifier takes the values of the fields with the same names.
-func NewVerifier(host *group.Host, operations Operations, exclusions map[string]*metapb.LogExclusions, firstVersion uint64) *Verifier {
+func NewVerifier(host *group.Host, operations Operations, exclusions map[string]*metapb.LogExclusions, firstVersion uint64, mayVoteWithout func(string) bool) *Verifier {
 	return &Verifier{
-		host: host, operations: operations, exclusions: exclusions, firstVersion: firstVersion,
+		host: host, operations: operations, exclusions: exclusions, firstVersion: firstVersion, mayVoteWithout: mayVoteWithout,
 		storedVersions: map[string]uint64{}, revokedVersions: map[string]uint64{},
 	}
 }
@@ -101,8 +103,17 @@ func (v *Verifier) updateRequirements() {
 	}
 	for _, g := range dueGroups {
 		e := v.replicas[g]
-		e.addReports(selectReports(responses, g.GetID(), v.listSourceNodes(g)...))
-		g.SetRequirement(e.deriveRequirement(v.host.GetName(), g.GetFlushedTerm(), func(peerName string) bool { return v.isExcluded(g, peerName) }))
+		name, reports := v.host.GetName(), selectReports(responses, g.GetID(), v.listSourceNodes(g)...)
+		// The longer log of a node that has since been lost would prevent every election.
+		maps.DeleteFunc(e.reports, func(node string, _ *peerpb.ReplicaDescription) bool {
+			_, hasAnswered := reports[node]
+			return !hasAnswered && node != name && v.mayVoteWithout(node)
+		})
+		e.addReports(reports)
+		reliesOnExclusions := e.canConfirmExclusions(name, e.reports.listMemberships())
+		g.SetRequirement(e.deriveRequirement(name, g.GetFlushedTerm(), func(peerName string) bool {
+			return v.mayVoteWithout(peerName) || reliesOnExclusions && v.isExcluded(g, peerName)
+		}))
 	}
 }
 
@@ -166,9 +177,6 @@ func (e *evidence) addReports(reports groupReports) {
 // leader, whose last entries would undo flushed writes, so it must not win an election either.
 func (e *evidence) deriveRequirement(nodeName string, flushedTerm uint64, isExcluded func(peerName string) bool) *peerpb.ReplicaRequirement {
 	memberships, requirement := e.reports.listMemberships(), &peerpb.ReplicaRequirement{LogEnd: &peerpb.EntryID{Term: flushedTerm}}
-	if !e.canConfirmExclusions(nodeName, memberships) {
-		isExcluded = func(string) bool { return false }
-	}
 	for _, membership := range memberships {
 		for _, voters := range membership.ListVoterSets() {
 			requirement.AwaitedNodes = append(requirement.AwaitedNodes, e.listAwaitedNodes(voters, nodeName, isExcluded)...)

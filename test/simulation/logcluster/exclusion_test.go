@@ -4,13 +4,9 @@ package logcluster
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -209,8 +205,8 @@ func (c *scriptedCluster) drainWithoutFollower(drainCount int) (target *machine)
 }
 
 // An attempted fix let a write be lost (journal/bugs/log-readmission-after-drain.md).
-func TestReadmissionDoesNotWaitForADrainedNode(t *testing.T) {
-	runScriptWithKnownStall(t, func(c *scriptedCluster) {
+func TestNodeThatMissedADrainWaitsForTheMetaNodes(t *testing.T) {
+	runScriptWithWaitForMetaNodes(t, func(c *scriptedCluster) {
 		target := c.drainWithoutFollower(1)
 		clear(c.cutUntil[:])
 		c.AdvanceClock(5 * time.Second)
@@ -363,24 +359,21 @@ func (c *scriptedCluster) tryWrite(timeout time.Duration) bool {
 	return w.isAcknowledged
 }
 
-// runScriptWithKnownStall expects the group to acknowledge no write after script, in at least one seed.
-func runScriptWithKnownStall(t *testing.T, script func(*scriptedCluster)) {
-	var stalledCount atomic.Int64
-	t.Cleanup(func() {
-		knownbug.ExpectFailure(t, func(t require.TestingT) {
-			require.Zero(t, stalledCount.Load(), "seeds in which two intact replicas commit nothing")
-		})
-	})
+// runScriptWithWaitForMetaNodes requires that the group acknowledges no write after script, until the meta nodes return.
+func runScriptWithWaitForMetaNodes(t *testing.T, script func(*scriptedCluster)) {
 	runScript(t, 1, func(c *scriptedCluster) {
-		if script(c); !c.tryWrite(5 * time.Second) {
-			stalledCount.Add(1)
+		script(c)
+		harness.CheckCondition(!c.tryWrite(5*time.Second), "a node was readmitted without the meta nodes or a witness")
+		for _, m := range c.machines {
+			m.metadataCutUntil = 0
 		}
+		c.commitWrite(c.createWrite(0))
 	})
 }
 
 // Service here would fail the next test (journal/bugs/log-unavoidable-waits.md).
-func TestReturnedNodeCompletesAQuorumWithoutMetaNodes(t *testing.T) {
-	runScriptWithKnownStall(t, func(c *scriptedCluster) { c.returnBesideAFailedWitness() })
+func TestReturnedNodeWithoutAWitnessWaitsForTheMetaNodes(t *testing.T) {
+	runScriptWithWaitForMetaNodes(t, func(c *scriptedCluster) { c.returnBesideAFailedWitness() })
 }
 
 // To the restarted nodes and the metadata, the excluded node has never returned. They must therefore serve, and lack no acknowledged write.

@@ -48,12 +48,13 @@ type call struct {
 }
 
 func (m *machine) start() {
-	if m.lostFrameCount > 0 {
+	if m.lostFrameCount > 0 && !m.parameters.trustsDisks {
 		m.rollBackVolume(m.lostFrameCount)
 		m.lostFrameCount = 0
 	}
 	n := &logNode{process: process{cluster: m.cluster, endpoint: m.endpoint}, machine: m}
-	n.start = startup.NewMachine(startup.Config{ClusterID: clusterID, Counters: &n.counters, Operations: verificationOperations{n}}, startEnvironment{n})
+	config := startup.Config{ClusterID: clusterID, Counters: &n.counters, Operations: verificationOperations{n}, TrustsDisk: m.parameters.trustsDisks}
+	n.start = startup.NewMachine(config, startEnvironment{n})
 	harness.CheckNoError(n.start.RunUntilVerifying())
 	m.TraceEvent("%s: start on store %d, generation %d", m.name, m.volume.storeID, m.registered.Generation)
 	m.RecordBranchIf(m.volume.hasLostFrames, branchUndetectedLoss)

@@ -39,6 +39,7 @@ var rareMutations = []harness.Mutation{
 	harness.Mutate("reinstated disk creates no initial voter", checkFile, "range previous.EarlierCollectionIds", "range []uint64{}"),
 	harness.Mutate("restarted replica votes at once", "lognode/startup/machine.go", "wasUsed && !hasStoppedCleanly", "wasUsed && hasStoppedCleanly"),
 	harness.Mutate("absent voter taken as excluded", "lognode/verification/verifier.go", "return slices.DeleteFunc(nodes, isExcluded)", "return nil"),
+	harness.Mutate("every disk trusted", "lognode/startup/machine.go", "isLost || m.config.TrustsDisk", "isLost || !m.config.TrustsDisk"),
 	harness.Mutate("membership change not synced", groupDirectory+"apply.go", "SyncsCommit: true", "SyncsCommit: false"),
 	harness.Mutate("replica deleted on one voter's word", "lognode/membership/plan.go", "!member.Learner && !hasApplied[member.ReplicaId]", "false"),
 	harness.Mutate("snapshot omits the retry table", groupDirectory+"snapshot.go", "s.retries.Encode(maxPosition)", "s.retries.Encode(maxPosition & 0)"),

@@ -74,6 +74,8 @@ type parameters struct {
 	lossRate, slowMessageRate, slowSyncRate float64
 	// processedBytesPerSecond limits what the rounds of one node receive, unless it is 0.
 	processedBytesPerSecond float64
+	// trustsDisks gives every node --trust-disk, and a disk that loses no frame.
+	trustsDisks bool
 }
 
 // cluster is the whole state of a run.
@@ -113,12 +115,17 @@ type cluster struct {
 var metricsPool = sync.Pool{New: func() any { return group.NewMetrics(promauto.With(nil)) }}
 
 // Run implements harness.Simulation.
-func Run(seed uint64, trace func(line string)) (result Result, err error) {
+func Run(seed uint64, trace func(line string)) (Result, error) {
+	return runSchedule(seed, trace, false)
+}
+
+func runSchedule(seed uint64, trace func(line string), trustsDisks bool) (result Result, err error) {
 	c := &cluster{World: harness.NewWorld(seed, trace), objects: objectstore.NewMemory(), metrics: metricsPool.Get().(*group.Metrics)}
 	defer metricsPool.Put(c.metrics)
 	defer c.RecoverViolation(seed, &err)
 	c.result.BranchCounts = c.BranchCounts
 	c.parameters = c.drawParameters()
+	c.parameters.trustsDisks = trustsDisks
 	c.startProcesses()
 	c.RepeatEvent(c.parameters.faultPhaseDuration, c.parameters.faultInterval, c.injectFault)
 	c.AdvanceClock(c.parameters.faultPhaseDuration)

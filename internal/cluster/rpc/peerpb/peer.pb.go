@@ -146,6 +146,122 @@ func (*ReplicateResponse) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{1}
 }
 
+type DeclareLostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLostRequest) Reset() {
+	*x = DeclareLostRequest{}
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLostRequest) ProtoMessage() {}
+
+func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
+func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DeclareLostRequest) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type StartProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the node is doing, for an operator.
+	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// Every replica votes.
+	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The nodes for which replicas without a leader wait.
+	AwaitedNodes []string `protobuf:"bytes,3,rep,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	// The revision of the node's catalog.
+	CatalogRevision int64 `protobuf:"varint,4,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StartProgress) Reset() {
+	*x = StartProgress{}
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartProgress) ProtoMessage() {}
+
+func (x *StartProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartProgress.ProtoReflect.Descriptor instead.
+func (*StartProgress) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StartProgress) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *StartProgress) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *StartProgress) GetAwaitedNodes() []string {
+	if x != nil {
+		return x.AwaitedNodes
+	}
+	return nil
+}
+
+func (x *StartProgress) GetCatalogRevision() int64 {
+	if x != nil {
+		return x.CatalogRevision
+	}
+	return 0
+}
+
 // Message is a raftpb.Message with its group. Unlike raftpb, it decodes without an allocation per field.
 type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -168,7 +284,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +296,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +309,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Message) GetCollectionId() uint64 {
@@ -298,7 +414,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +426,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +439,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -366,7 +482,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +494,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +507,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProbeRequest) GetSender() string {
@@ -466,7 +582,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +594,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +607,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProbeResponse) GetTerms() []uint64 {
@@ -574,7 +690,7 @@ type LeaderLoad struct {
 
 func (x *LeaderLoad) Reset() {
 	*x = LeaderLoad{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +702,7 @@ func (x *LeaderLoad) String() string {
 func (*LeaderLoad) ProtoMessage() {}
 
 func (x *LeaderLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +715,7 @@ func (x *LeaderLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderLoad.ProtoReflect.Descriptor instead.
 func (*LeaderLoad) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaderLoad) GetMaxLatencyNs() int64 {
@@ -671,7 +787,7 @@ type FollowerSample struct {
 
 func (x *FollowerSample) Reset() {
 	*x = FollowerSample{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +799,7 @@ func (x *FollowerSample) String() string {
 func (*FollowerSample) ProtoMessage() {}
 
 func (x *FollowerSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +812,7 @@ func (x *FollowerSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerSample.ProtoReflect.Descriptor instead.
 func (*FollowerSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FollowerSample) GetMaxLatencyNs() int64 {
@@ -722,7 +838,7 @@ type GetSyncCounterRequest struct {
 
 func (x *GetSyncCounterRequest) Reset() {
 	*x = GetSyncCounterRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +850,7 @@ func (x *GetSyncCounterRequest) String() string {
 func (*GetSyncCounterRequest) ProtoMessage() {}
 
 func (x *GetSyncCounterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +863,7 @@ func (x *GetSyncCounterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSyncCounterRequest.ProtoReflect.Descriptor instead.
 func (*GetSyncCounterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetSyncCounterRequest) GetNode() string {
@@ -772,7 +888,7 @@ type StoreExclusionRequest struct {
 
 func (x *StoreExclusionRequest) Reset() {
 	*x = StoreExclusionRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +900,7 @@ func (x *StoreExclusionRequest) String() string {
 func (*StoreExclusionRequest) ProtoMessage() {}
 
 func (x *StoreExclusionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +913,7 @@ func (x *StoreExclusionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreExclusionRequest.ProtoReflect.Descriptor instead.
 func (*StoreExclusionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreExclusionRequest) GetKey() string {
@@ -836,7 +952,7 @@ type StoreExclusionResponse struct {
 
 func (x *StoreExclusionResponse) Reset() {
 	*x = StoreExclusionResponse{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +964,7 @@ func (x *StoreExclusionResponse) String() string {
 func (*StoreExclusionResponse) ProtoMessage() {}
 
 func (x *StoreExclusionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +977,7 @@ func (x *StoreExclusionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreExclusionResponse.ProtoReflect.Descriptor instead.
 func (*StoreExclusionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 type RevokeExclusionsRequest struct {
@@ -876,7 +992,7 @@ type RevokeExclusionsRequest struct {
 
 func (x *RevokeExclusionsRequest) Reset() {
 	*x = RevokeExclusionsRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1004,7 @@ func (x *RevokeExclusionsRequest) String() string {
 func (*RevokeExclusionsRequest) ProtoMessage() {}
 
 func (x *RevokeExclusionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1017,7 @@ func (x *RevokeExclusionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeExclusionsRequest.ProtoReflect.Descriptor instead.
 func (*RevokeExclusionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevokeExclusionsRequest) GetKey() string {
@@ -926,7 +1042,7 @@ type RevokeExclusionsResponse struct {
 
 func (x *RevokeExclusionsResponse) Reset() {
 	*x = RevokeExclusionsResponse{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1054,7 @@ func (x *RevokeExclusionsResponse) String() string {
 func (*RevokeExclusionsResponse) ProtoMessage() {}
 
 func (x *RevokeExclusionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1067,7 @@ func (x *RevokeExclusionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeExclusionsResponse.ProtoReflect.Descriptor instead.
 func (*RevokeExclusionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 type DescribeReplicasRequest struct {
@@ -963,7 +1079,7 @@ type DescribeReplicasRequest struct {
 
 func (x *DescribeReplicasRequest) Reset() {
 	*x = DescribeReplicasRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1091,7 @@ func (x *DescribeReplicasRequest) String() string {
 func (*DescribeReplicasRequest) ProtoMessage() {}
 
 func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1104,7 @@ func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasRequest.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeReplicasRequest) GetCollectionId() uint64 {
@@ -1010,7 +1126,7 @@ type DescribeQuarantinesRequest struct {
 
 func (x *DescribeQuarantinesRequest) Reset() {
 	*x = DescribeQuarantinesRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1138,7 @@ func (x *DescribeQuarantinesRequest) String() string {
 func (*DescribeQuarantinesRequest) ProtoMessage() {}
 
 func (x *DescribeQuarantinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1151,7 @@ func (x *DescribeQuarantinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeQuarantinesRequest.ProtoReflect.Descriptor instead.
 func (*DescribeQuarantinesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DescribeQuarantinesRequest) GetCollectionId() uint64 {
@@ -1072,7 +1188,7 @@ type DescribeReplicasResponse struct {
 
 func (x *DescribeReplicasResponse) Reset() {
 	*x = DescribeReplicasResponse{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1200,7 @@ func (x *DescribeReplicasResponse) String() string {
 func (*DescribeReplicasResponse) ProtoMessage() {}
 
 func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1213,7 @@ func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasResponse.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DescribeReplicasResponse) GetReplicas() []*ReplicaDescription {
@@ -1151,7 +1267,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1279,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1292,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaDescription) GetGroup() uint32 {
@@ -1287,7 +1403,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1415,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1428,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EntryID) GetTerm() uint64 {
@@ -1344,7 +1460,7 @@ type ReplicaRequirement struct {
 
 func (x *ReplicaRequirement) Reset() {
 	*x = ReplicaRequirement{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1472,7 @@ func (x *ReplicaRequirement) String() string {
 func (*ReplicaRequirement) ProtoMessage() {}
 
 func (x *ReplicaRequirement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1485,7 @@ func (x *ReplicaRequirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequirement.ProtoReflect.Descriptor instead.
 func (*ReplicaRequirement) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaRequirement) GetAwaitedNodes() []string {
@@ -1402,7 +1518,7 @@ type FreezeCollectionRequest struct {
 
 func (x *FreezeCollectionRequest) Reset() {
 	*x = FreezeCollectionRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1530,7 @@ func (x *FreezeCollectionRequest) String() string {
 func (*FreezeCollectionRequest) ProtoMessage() {}
 
 func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1543,7 @@ func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FreezeCollectionRequest) GetCollectionId() uint64 {
@@ -1445,7 +1561,7 @@ type FreezeCollectionResponse struct {
 
 func (x *FreezeCollectionResponse) Reset() {
 	*x = FreezeCollectionResponse{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1573,7 @@ func (x *FreezeCollectionResponse) String() string {
 func (*FreezeCollectionResponse) ProtoMessage() {}
 
 func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1586,7 @@ func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionResponse.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 type ReadFrozenLogRequest struct {
@@ -1487,7 +1603,7 @@ type ReadFrozenLogRequest struct {
 
 func (x *ReadFrozenLogRequest) Reset() {
 	*x = ReadFrozenLogRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1615,7 @@ func (x *ReadFrozenLogRequest) String() string {
 func (*ReadFrozenLogRequest) ProtoMessage() {}
 
 func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1628,7 @@ func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFrozenLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadFrozenLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadFrozenLogRequest) GetCollectionId() uint64 {
@@ -1553,7 +1669,7 @@ type FrozenRecord struct {
 
 func (x *FrozenRecord) Reset() {
 	*x = FrozenRecord{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1681,7 @@ func (x *FrozenRecord) String() string {
 func (*FrozenRecord) ProtoMessage() {}
 
 func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1694,7 @@ func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrozenRecord.ProtoReflect.Descriptor instead.
 func (*FrozenRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FrozenRecord) GetFirstPosition() uint64 {
@@ -1611,7 +1727,15 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x16RevokedExclusionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x13\n" +
-	"\x11ReplicateResponse\"\xdd\x02\n" +
+	"\x11ReplicateResponse\"*\n" +
+	"\x12DeclareLostRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x96\x01\n" +
+	"\rStartProgress\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete\x12#\n" +
+	"\rawaited_nodes\x18\x03 \x03(\tR\fawaitedNodes\x12)\n" +
+	"\x10catalog_revision\x18\x04 \x01(\x03R\x0fcatalogRevision\"\xdd\x02\n" +
 	"\aMessage\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -1735,13 +1859,14 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"quarantine\"M\n" +
 	"\fFrozenRecord\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record2\xd0\x06\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record2\xa2\a\n" +
 	"\x04Peer\x12N\n" +
 	"\tReplicate\x12\x1c.veclog.logpeer.MessageBatch\x1a!.veclog.logpeer.ReplicateResponse(\x01\x12H\n" +
 	"\x05Probe\x12\x1c.veclog.logpeer.ProbeRequest\x1a\x1d.veclog.logpeer.ProbeResponse(\x010\x01\x12T\n" +
 	"\x0eGetSyncCounter\x12%.veclog.logpeer.GetSyncCounterRequest\x1a\x1b.veclog.logpeer.SyncCounter\x12_\n" +
 	"\x0eStoreExclusion\x12%.veclog.logpeer.StoreExclusionRequest\x1a&.veclog.logpeer.StoreExclusionResponse\x12e\n" +
-	"\x10RevokeExclusions\x12'.veclog.logpeer.RevokeExclusionsRequest\x1a(.veclog.logpeer.RevokeExclusionsResponse\x12e\n" +
+	"\x10RevokeExclusions\x12'.veclog.logpeer.RevokeExclusionsRequest\x1a(.veclog.logpeer.RevokeExclusionsResponse\x12P\n" +
+	"\vDeclareLost\x12\".veclog.logpeer.DeclareLostRequest\x1a\x1d.veclog.logpeer.StartProgress\x12e\n" +
 	"\x10DescribeReplicas\x12'.veclog.logpeer.DescribeReplicasRequest\x1a(.veclog.logpeer.DescribeReplicasResponse\x12k\n" +
 	"\x13DescribeQuarantines\x12*.veclog.logpeer.DescribeQuarantinesRequest\x1a(.veclog.logpeer.DescribeReplicasResponse\x12e\n" +
 	"\x10FreezeCollection\x12'.veclog.logpeer.FreezeCollectionRequest\x1a(.veclog.logpeer.FreezeCollectionResponse\x12U\n" +
@@ -1759,76 +1884,80 @@ func file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_cluster_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_cluster_rpc_peerpb_peer_proto_goTypes = []any{
 	(*MessageBatch)(nil),               // 0: veclog.logpeer.MessageBatch
 	(*ReplicateResponse)(nil),          // 1: veclog.logpeer.ReplicateResponse
-	(*Message)(nil),                    // 2: veclog.logpeer.Message
-	(*Entry)(nil),                      // 3: veclog.logpeer.Entry
-	(*ProbeRequest)(nil),               // 4: veclog.logpeer.ProbeRequest
-	(*ProbeResponse)(nil),              // 5: veclog.logpeer.ProbeResponse
-	(*LeaderLoad)(nil),                 // 6: veclog.logpeer.LeaderLoad
-	(*FollowerSample)(nil),             // 7: veclog.logpeer.FollowerSample
-	(*GetSyncCounterRequest)(nil),      // 8: veclog.logpeer.GetSyncCounterRequest
-	(*StoreExclusionRequest)(nil),      // 9: veclog.logpeer.StoreExclusionRequest
-	(*StoreExclusionResponse)(nil),     // 10: veclog.logpeer.StoreExclusionResponse
-	(*RevokeExclusionsRequest)(nil),    // 11: veclog.logpeer.RevokeExclusionsRequest
-	(*RevokeExclusionsResponse)(nil),   // 12: veclog.logpeer.RevokeExclusionsResponse
-	(*DescribeReplicasRequest)(nil),    // 13: veclog.logpeer.DescribeReplicasRequest
-	(*DescribeQuarantinesRequest)(nil), // 14: veclog.logpeer.DescribeQuarantinesRequest
-	(*DescribeReplicasResponse)(nil),   // 15: veclog.logpeer.DescribeReplicasResponse
-	(*ReplicaDescription)(nil),         // 16: veclog.logpeer.ReplicaDescription
-	(*EntryID)(nil),                    // 17: veclog.logpeer.EntryID
-	(*ReplicaRequirement)(nil),         // 18: veclog.logpeer.ReplicaRequirement
-	(*FreezeCollectionRequest)(nil),    // 19: veclog.logpeer.FreezeCollectionRequest
-	(*FreezeCollectionResponse)(nil),   // 20: veclog.logpeer.FreezeCollectionResponse
-	(*ReadFrozenLogRequest)(nil),       // 21: veclog.logpeer.ReadFrozenLogRequest
-	(*FrozenRecord)(nil),               // 22: veclog.logpeer.FrozenRecord
-	nil,                                // 23: veclog.logpeer.MessageBatch.RevokedExclusionsEntry
-	nil,                                // 24: veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
-	nil,                                // 25: veclog.logpeer.DescribeReplicasResponse.StoredExclusionsEntry
-	(*SyncCounter)(nil),                // 26: veclog.logpeer.SyncCounter
-	(*metapb.LogDisk)(nil),             // 27: veclog.meta.LogDisk
-	(*Membership)(nil),                 // 28: veclog.logpeer.Membership
+	(*DeclareLostRequest)(nil),         // 2: veclog.logpeer.DeclareLostRequest
+	(*StartProgress)(nil),              // 3: veclog.logpeer.StartProgress
+	(*Message)(nil),                    // 4: veclog.logpeer.Message
+	(*Entry)(nil),                      // 5: veclog.logpeer.Entry
+	(*ProbeRequest)(nil),               // 6: veclog.logpeer.ProbeRequest
+	(*ProbeResponse)(nil),              // 7: veclog.logpeer.ProbeResponse
+	(*LeaderLoad)(nil),                 // 8: veclog.logpeer.LeaderLoad
+	(*FollowerSample)(nil),             // 9: veclog.logpeer.FollowerSample
+	(*GetSyncCounterRequest)(nil),      // 10: veclog.logpeer.GetSyncCounterRequest
+	(*StoreExclusionRequest)(nil),      // 11: veclog.logpeer.StoreExclusionRequest
+	(*StoreExclusionResponse)(nil),     // 12: veclog.logpeer.StoreExclusionResponse
+	(*RevokeExclusionsRequest)(nil),    // 13: veclog.logpeer.RevokeExclusionsRequest
+	(*RevokeExclusionsResponse)(nil),   // 14: veclog.logpeer.RevokeExclusionsResponse
+	(*DescribeReplicasRequest)(nil),    // 15: veclog.logpeer.DescribeReplicasRequest
+	(*DescribeQuarantinesRequest)(nil), // 16: veclog.logpeer.DescribeQuarantinesRequest
+	(*DescribeReplicasResponse)(nil),   // 17: veclog.logpeer.DescribeReplicasResponse
+	(*ReplicaDescription)(nil),         // 18: veclog.logpeer.ReplicaDescription
+	(*EntryID)(nil),                    // 19: veclog.logpeer.EntryID
+	(*ReplicaRequirement)(nil),         // 20: veclog.logpeer.ReplicaRequirement
+	(*FreezeCollectionRequest)(nil),    // 21: veclog.logpeer.FreezeCollectionRequest
+	(*FreezeCollectionResponse)(nil),   // 22: veclog.logpeer.FreezeCollectionResponse
+	(*ReadFrozenLogRequest)(nil),       // 23: veclog.logpeer.ReadFrozenLogRequest
+	(*FrozenRecord)(nil),               // 24: veclog.logpeer.FrozenRecord
+	nil,                                // 25: veclog.logpeer.MessageBatch.RevokedExclusionsEntry
+	nil,                                // 26: veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
+	nil,                                // 27: veclog.logpeer.DescribeReplicasResponse.StoredExclusionsEntry
+	(*SyncCounter)(nil),                // 28: veclog.logpeer.SyncCounter
+	(*metapb.LogDisk)(nil),             // 29: veclog.meta.LogDisk
+	(*Membership)(nil),                 // 30: veclog.logpeer.Membership
 }
 var file_internal_cluster_rpc_peerpb_peer_proto_depIdxs = []int32{
-	2,  // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
-	26, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
-	23, // 2: veclog.logpeer.MessageBatch.revoked_exclusions:type_name -> veclog.logpeer.MessageBatch.RevokedExclusionsEntry
-	3,  // 3: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
-	27, // 4: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
-	6,  // 5: veclog.logpeer.ProbeResponse.leader_load:type_name -> veclog.logpeer.LeaderLoad
-	7,  // 6: veclog.logpeer.LeaderLoad.follower:type_name -> veclog.logpeer.FollowerSample
-	26, // 7: veclog.logpeer.StoreExclusionRequest.sync_counter:type_name -> veclog.logpeer.SyncCounter
-	16, // 8: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
-	24, // 9: veclog.logpeer.DescribeReplicasResponse.revoked_exclusions:type_name -> veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
-	25, // 10: veclog.logpeer.DescribeReplicasResponse.stored_exclusions:type_name -> veclog.logpeer.DescribeReplicasResponse.StoredExclusionsEntry
-	28, // 11: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
-	28, // 12: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
-	17, // 13: veclog.logpeer.ReplicaDescription.last_proposed:type_name -> veclog.logpeer.EntryID
-	18, // 14: veclog.logpeer.ReplicaDescription.requirement:type_name -> veclog.logpeer.ReplicaRequirement
-	17, // 15: veclog.logpeer.ReplicaDescription.unapplied_term_ends:type_name -> veclog.logpeer.EntryID
-	17, // 16: veclog.logpeer.ReplicaRequirement.log_end:type_name -> veclog.logpeer.EntryID
+	4,  // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
+	28, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
+	25, // 2: veclog.logpeer.MessageBatch.revoked_exclusions:type_name -> veclog.logpeer.MessageBatch.RevokedExclusionsEntry
+	5,  // 3: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
+	29, // 4: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
+	8,  // 5: veclog.logpeer.ProbeResponse.leader_load:type_name -> veclog.logpeer.LeaderLoad
+	9,  // 6: veclog.logpeer.LeaderLoad.follower:type_name -> veclog.logpeer.FollowerSample
+	28, // 7: veclog.logpeer.StoreExclusionRequest.sync_counter:type_name -> veclog.logpeer.SyncCounter
+	18, // 8: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
+	26, // 9: veclog.logpeer.DescribeReplicasResponse.revoked_exclusions:type_name -> veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
+	27, // 10: veclog.logpeer.DescribeReplicasResponse.stored_exclusions:type_name -> veclog.logpeer.DescribeReplicasResponse.StoredExclusionsEntry
+	30, // 11: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
+	30, // 12: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
+	19, // 13: veclog.logpeer.ReplicaDescription.last_proposed:type_name -> veclog.logpeer.EntryID
+	20, // 14: veclog.logpeer.ReplicaDescription.requirement:type_name -> veclog.logpeer.ReplicaRequirement
+	19, // 15: veclog.logpeer.ReplicaDescription.unapplied_term_ends:type_name -> veclog.logpeer.EntryID
+	19, // 16: veclog.logpeer.ReplicaRequirement.log_end:type_name -> veclog.logpeer.EntryID
 	0,  // 17: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
-	4,  // 18: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
-	8,  // 19: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
-	9,  // 20: veclog.logpeer.Peer.StoreExclusion:input_type -> veclog.logpeer.StoreExclusionRequest
-	11, // 21: veclog.logpeer.Peer.RevokeExclusions:input_type -> veclog.logpeer.RevokeExclusionsRequest
-	13, // 22: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
-	14, // 23: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
-	19, // 24: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
-	21, // 25: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
-	1,  // 26: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
-	5,  // 27: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
-	26, // 28: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
-	10, // 29: veclog.logpeer.Peer.StoreExclusion:output_type -> veclog.logpeer.StoreExclusionResponse
-	12, // 30: veclog.logpeer.Peer.RevokeExclusions:output_type -> veclog.logpeer.RevokeExclusionsResponse
-	15, // 31: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
-	15, // 32: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
-	20, // 33: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
-	22, // 34: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
+	6,  // 18: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
+	10, // 19: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
+	11, // 20: veclog.logpeer.Peer.StoreExclusion:input_type -> veclog.logpeer.StoreExclusionRequest
+	13, // 21: veclog.logpeer.Peer.RevokeExclusions:input_type -> veclog.logpeer.RevokeExclusionsRequest
+	2,  // 22: veclog.logpeer.Peer.DeclareLost:input_type -> veclog.logpeer.DeclareLostRequest
+	15, // 23: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
+	16, // 24: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
+	21, // 25: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
+	23, // 26: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
+	1,  // 27: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
+	7,  // 28: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
+	28, // 29: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
+	12, // 30: veclog.logpeer.Peer.StoreExclusion:output_type -> veclog.logpeer.StoreExclusionResponse
+	14, // 31: veclog.logpeer.Peer.RevokeExclusions:output_type -> veclog.logpeer.RevokeExclusionsResponse
+	3,  // 32: veclog.logpeer.Peer.DeclareLost:output_type -> veclog.logpeer.StartProgress
+	17, // 33: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
+	17, // 34: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
+	22, // 35: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
+	24, // 36: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
+	27, // [27:37] is the sub-list for method output_type
+	17, // [17:27] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -1846,7 +1975,7 @@ func file_internal_cluster_rpc_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_peerpb_peer_proto_rawDesc), len(file_internal_cluster_rpc_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

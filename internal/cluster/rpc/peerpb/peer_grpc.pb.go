@@ -24,6 +24,7 @@ const (
 	Peer_GetSyncCounter_FullMethodName      = "/veclog.logpeer.Peer/GetSyncCounter"
 	Peer_StoreExclusion_FullMethodName      = "/veclog.logpeer.Peer/StoreExclusion"
 	Peer_RevokeExclusions_FullMethodName    = "/veclog.logpeer.Peer/RevokeExclusions"
+	Peer_DeclareLost_FullMethodName         = "/veclog.logpeer.Peer/DeclareLost"
 	Peer_DescribeReplicas_FullMethodName    = "/veclog.logpeer.Peer/DescribeReplicas"
 	Peer_DescribeQuarantines_FullMethodName = "/veclog.logpeer.Peer/DescribeQuarantines"
 	Peer_FreezeCollection_FullMethodName    = "/veclog.logpeer.Peer/FreezeCollection"
@@ -34,7 +35,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Peer is served by log nodes to each other and to `veclog recover`. A node keeps two Replicate streams,
+// Peer is served by log nodes to each other and to the recovery commands. A node keeps two Replicate streams,
 // for appends and for other messages, and one Probe stream per peer.
 type PeerClient interface {
 	// Carries the Raft messages of all groups, in order. Messages are lost when the stream breaks.
@@ -47,6 +48,8 @@ type PeerClient interface {
 	StoreExclusion(ctx context.Context, in *StoreExclusionRequest, opts ...grpc.CallOption) (*StoreExclusionResponse, error)
 	// Durably notes that an entry of a node's LogExclusions no longer holds, while the node cannot remove it.
 	RevokeExclusions(ctx context.Context, in *RevokeExclusionsRequest, opts ...grpc.CallOption) (*RevokeExclusionsResponse, error)
+	// Ends this process's waits for the given log nodes. Without nodes it changes nothing. Builds below feature version 5 lack it.
+	DeclareLost(ctx context.Context, in *DeclareLostRequest, opts ...grpc.CallOption) (*StartProgress, error)
 	// Answers once the replicas have applied the entries that were stored as committed at the node's start.
 	DescribeReplicas(ctx context.Context, in *DescribeReplicasRequest, opts ...grpc.CallOption) (*DescribeReplicasResponse, error)
 	// Describes what remains of the collection in the quarantined WALs. The first call reads them completely.
@@ -121,6 +124,16 @@ func (c *peerClient) RevokeExclusions(ctx context.Context, in *RevokeExclusionsR
 	return out, nil
 }
 
+func (c *peerClient) DeclareLost(ctx context.Context, in *DeclareLostRequest, opts ...grpc.CallOption) (*StartProgress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StartProgress)
+	err := c.cc.Invoke(ctx, Peer_DeclareLost_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) DescribeReplicas(ctx context.Context, in *DescribeReplicasRequest, opts ...grpc.CallOption) (*DescribeReplicasResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DescribeReplicasResponse)
@@ -174,7 +187,7 @@ type Peer_ReadFrozenLogClient = grpc.ServerStreamingClient[FrozenRecord]
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
 //
-// Peer is served by log nodes to each other and to `veclog recover`. A node keeps two Replicate streams,
+// Peer is served by log nodes to each other and to the recovery commands. A node keeps two Replicate streams,
 // for appends and for other messages, and one Probe stream per peer.
 type PeerServer interface {
 	// Carries the Raft messages of all groups, in order. Messages are lost when the stream breaks.
@@ -187,6 +200,8 @@ type PeerServer interface {
 	StoreExclusion(context.Context, *StoreExclusionRequest) (*StoreExclusionResponse, error)
 	// Durably notes that an entry of a node's LogExclusions no longer holds, while the node cannot remove it.
 	RevokeExclusions(context.Context, *RevokeExclusionsRequest) (*RevokeExclusionsResponse, error)
+	// Ends this process's waits for the given log nodes. Without nodes it changes nothing. Builds below feature version 5 lack it.
+	DeclareLost(context.Context, *DeclareLostRequest) (*StartProgress, error)
 	// Answers once the replicas have applied the entries that were stored as committed at the node's start.
 	DescribeReplicas(context.Context, *DescribeReplicasRequest) (*DescribeReplicasResponse, error)
 	// Describes what remains of the collection in the quarantined WALs. The first call reads them completely.
@@ -219,6 +234,9 @@ func (UnimplementedPeerServer) StoreExclusion(context.Context, *StoreExclusionRe
 }
 func (UnimplementedPeerServer) RevokeExclusions(context.Context, *RevokeExclusionsRequest) (*RevokeExclusionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeExclusions not implemented")
+}
+func (UnimplementedPeerServer) DeclareLost(context.Context, *DeclareLostRequest) (*StartProgress, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeclareLost not implemented")
 }
 func (UnimplementedPeerServer) DescribeReplicas(context.Context, *DescribeReplicasRequest) (*DescribeReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribeReplicas not implemented")
@@ -321,6 +339,24 @@ func _Peer_RevokeExclusions_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_DeclareLost_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeclareLostRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).DeclareLost(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_DeclareLost_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).DeclareLost(ctx, req.(*DeclareLostRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_DescribeReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DescribeReplicasRequest)
 	if err := dec(in); err != nil {
@@ -404,6 +440,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeExclusions",
 			Handler:    _Peer_RevokeExclusions_Handler,
+		},
+		{
+			MethodName: "DeclareLost",
+			Handler:    _Peer_DeclareLost_Handler,
 		},
 		{
 			MethodName: "DescribeReplicas",
