@@ -85,7 +85,7 @@ func loseWriteAndWitness(t *testing.T, cluster *harness.Cluster, damaged, witnes
 		_, err := cluster.Client.Insert(ctx, "test", []client.Row{{Key: "later-row", Vector: make([]float32, 8)}})
 		return err
 	})
-	waitForProblems(t, cluster, "^critical "+witness+": .*a restarted log node waits for "+witness+", .*`veclog recover`")
+	waitForProblems(t, cluster, "^critical "+witness+": .*a restarted log node waits for "+witness+", .*`veclog declare-lost "+witness+"`")
 	harness.WaitUntil(t, "the damaged node logs its wait", func() bool {
 		return strings.Contains(readNodeLog(t, cluster, damaged), "awaited_nodes=["+witness+"]")
 	})

@@ -114,9 +114,9 @@ func TestMetadataRecoveryContinuesWithoutTheResponseToItsInstallation(t *testing
 					cancel()
 				}
 			})
-			plan, err := recovery.PlanRecovery(ctx, []string{"meta-1", "meta-2"})
+			plan, err := recovery.PlanRecovery(ctx, []string{"meta-1", "meta-2"}, nil)
 			require.NoError(t, err)
-			if err = recovery.Execute(ctx, plan); isInterrupted {
+			if _, err = recovery.Execute(ctx, plan); isInterrupted {
 				require.Error(t, err)
 				cluster.waitForLogMessage("meta-0", "starting a new etcd cluster with the recovered metadata")
 				cluster.declareLost("meta-1", "meta-2", "--object-store", cluster.GetObjectStoreURL())
@@ -137,10 +137,11 @@ func (c metaCluster) abandonRecovery(stoppedLogNodes ...string) {
 	var plan *metarecovery.Plan
 	harness.WaitUntil(c.t, "the recovery has a plan", func() bool {
 		var err error
-		plan, err = recovery.PlanRecovery(ctx, append(stoppedLogNodes, "meta-1", "meta-2"))
+		plan, err = recovery.PlanRecovery(ctx, append(stoppedLogNodes, "meta-1", "meta-2"), nil)
 		return err == nil
 	})
-	require.Error(c.t, recovery.Execute(ctx, plan))
+	_, err := recovery.Execute(ctx, plan)
+	require.Error(c.t, err)
 	c.waitForLogMessage("meta-0", "starting a new etcd cluster with the recovered metadata")
 	c.KillNodes("meta-0")
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -14,12 +16,53 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/metarecovery"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 )
 
 func newStatusCommand() *cobra.Command {
-	return bindClientAction(&cobra.Command{
+	command := bindClientAction(&cobra.Command{
 		Use: "status", Short: "Print the state of the nodes and collections, and any problems", Args: requireArguments,
 	}, printStatus)
+	var cluster metarecovery.Cluster
+	var securityConfig security.Config
+	command.Flags().StringSliceVar(&cluster.Meta.Endpoints, "meta-endpoints", nil, "client addresses of the meta nodes, which are asked if no gateway answers")
+	securityConfig.RegisterDirectoryFlag(command.Flags())
+	askGateway := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		gatewayErr := askGateway(command, arguments)
+		if gatewayErr == nil {
+			return nil
+		} else if len(cluster.Meta.Endpoints) == 0 {
+			return fmt.Errorf("%w\nIf no gateway runs, pass --meta-endpoints to ask the meta and log nodes", gatewayErr)
+		}
+		policy, err := security.Open(securityConfig)
+		if err != nil {
+			return errors.Join(gatewayErr, err)
+		}
+		cluster.Meta.DialOptions = policy.GetDialOptions()
+		diagnosis, err := cluster.Diagnose(command.Context())
+		if err != nil {
+			return errors.Join(gatewayErr, err)
+		}
+		useJSON, _ := command.Flags().GetBool("json") // bindClientAction has defined the flag.
+		return printDiagnosis(&printer{writer: command.OutOrStdout(), useJSON: useJSON}, diagnosis, gatewayErr)
+	}
+	return command
+}
+
+func printDiagnosis(output *printer, diagnosis *metarecovery.Diagnosis, gatewayErr error) error {
+	cause, _, _ := strings.Cut(gatewayErr.Error(), "\n")
+	diagnosis.Problems = append(diagnosis.Problems, "no gateway has returned the status, so only the meta and log nodes are listed: "+cause)
+	table := [][]any{{"NODE", "ROLE", "ZONE", "ADDRESS", "STATE"}}
+	for _, node := range diagnosis.Nodes {
+		table = append(table, []any{node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, node.State})
+	}
+	table = append(table, nil)
+	for _, problem := range diagnosis.Problems {
+		table = append(table, []any{"Problem: " + problem})
+	}
+	return output.printResult(diagnosis, table...)
 }
 
 func newExplainCommand() *cobra.Command {

@@ -9,12 +9,15 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 )
 
 const (
 	drainPollInterval     = 200 * time.Millisecond
 	drainProgressInterval = 2 * time.Second
+	// drainStallDuration is the time without progress after which the command prints the cluster's problems, and between two such reports.
+	drainStallDuration = 10 * time.Second
 )
 
 func newDrainCommand() *cobra.Command {
@@ -52,21 +55,44 @@ func newDrainCommand() *cobra.Command {
 		if *hasStopped {
 			drainNode = c.DrainStoppedNode
 		}
-		if err := waitUntilDrained(ctx, drainNode, node, command.ErrOrStderr()); err != nil {
+		if err := waitUntilDrained(ctx, drainNode, c.GetStatus, node, command.ErrOrStderr()); err != nil {
 			return err
 		}
 		return output.printMessage(result, "Drained %s. It can be stopped.", node)
 	})
 }
 
-func waitUntilDrained(ctx context.Context, drainNode func(context.Context, string) (int, error), node string, progressOutput io.Writer) error {
+type statusGetter func(context.Context) (*veclogv1.GetStatusResponse, error)
+
+func waitUntilDrained(ctx context.Context, drainNode func(context.Context, string) (int, error), getStatus statusGetter, node string, progressOutput io.Writer) error {
 	progress := rate.Sometimes{Interval: drainProgressInterval}
-	for {
+	for previousCount, stallTime := 0, time.Now(); ; {
 		remainingCount, err := drainNode(ctx, node)
 		if err != nil || remainingCount == 0 {
 			return err
 		}
 		progress.Do(func() { fmt.Fprintf(progressOutput, "%d log groups or shards remain on %s\n", remainingCount, node) })
+		if remainingCount != previousCount {
+			previousCount, stallTime = remainingCount, time.Now()
+		} else if time.Since(stallTime) >= drainStallDuration {
+			printStallCauses(ctx, getStatus, progressOutput)
+			stallTime = time.Now()
+		}
 		time.Sleep(drainPollInterval)
+	}
+}
+
+func printStallCauses(ctx context.Context, getStatus statusGetter, output io.Writer) {
+	status, err := getStatus(ctx)
+	switch {
+	case err != nil:
+		fmt.Fprintf(output, "No move has completed for %s, and the status is unavailable: %v\n", drainStallDuration, err)
+	case len(status.Problems) == 0:
+		fmt.Fprintf(output, "No move has completed for %s. The cluster has no problem, so the new replicas are still loading.\n", drainStallDuration)
+	default:
+		fmt.Fprintf(output, "No move has completed for %s. A move needs its shard's log quorum and a working target node.\n", drainStallDuration)
+		for _, problem := range status.Problems {
+			fmt.Fprintln(output, "Problem:", formatCell(problem))
+		}
 	}
 }

@@ -72,8 +72,7 @@ func (c *Cluster) planRebuild(ctx context.Context, current *survey, plan *Plan) 
 		plan.Risks = append(plan.Risks, "The named nodes must be stopped. If they serve other nodes behind a partition, both sides delete objects that the other needs.")
 	}
 	if len(silentLogNodes) > 0 {
-		plan.Risks = append(plan.Risks, fmt.Sprintf("The log nodes %s have offered no copy of the metadata. Their shards wait until you start them, "+
-			"with empty directories if their disks are lost.", strings.Join(silentLogNodes, ", ")))
+		plan.Risks = append(plan.Risks, fmt.Sprintf("The log nodes %s have offered no copy of the metadata.", strings.Join(silentLogNodes, ", ")))
 	}
 	if err := cmp.Or(c.recoverCollections(ctx, draft, storeCatalog, plan), c.reportUnknownCollections(ctx, draft.State, storeCatalog, plan)); err != nil {
 		return err

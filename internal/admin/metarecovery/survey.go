@@ -24,7 +24,9 @@ import (
 const (
 	// describeTimeout allows for reading and sending the whole metadata.
 	describeTimeout = 15 * time.Second
-	callTimeout     = 2 * time.Second
+	// contactTimeout spares a node whose packets are dropped the describeTimeout.
+	contactTimeout = 5 * time.Second
+	callTimeout    = 2 * time.Second
 )
 
 // survey holds the answers of the meta nodes at one time.
@@ -84,7 +86,14 @@ func (c *Cluster) surveyMetaNodes(ctx context.Context) (*survey, error) {
 }
 
 func describeMetadata(ctx context.Context, connection *grpc.ClientConn) (*metapb.MetadataDescription, error) {
-	description, err := metapb.NewMembershipClient(connection).DescribeMetadata(ctx, &metapb.DescribeMetadataRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	contactContext, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	client := metapb.NewMembershipClient(connection)
+	var description *metapb.MetadataDescription
+	_, err := client.GetMemberStatus(contactContext, &metapb.GetMemberStatusRequest{})
+	if err == nil {
+		description, err = client.DescribeMetadata(ctx, &metapb.DescribeMetadataRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	}
 	if errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner) {
 		return &metapb.MetadataDescription{}, nil
 	}

@@ -106,9 +106,9 @@ func (d *diagnosis) describeLogWait(shard Shard) string {
 	if len(absent) == 0 {
 		return ""
 	}
-	slices.Sort(absent)
+	absent = slices.Compact(slices.Sorted(slices.Values(absent)))
 	return fmt.Sprintf(", because a restarted log node waits for %[1]s, which may hold the only copy of acknowledged writes; "+
-		"bring back %[1]s or, if that is impossible, run `veclog recover`", strings.Join(slices.Compact(absent), " and "))
+		"bring back %[1]s or, if that is impossible, run `veclog declare-lost %[2]s`", strings.Join(absent, " and "), strings.Join(absent, " "))
 }
 
 // addQueryImpacts returns why the shard has no fresh replica, or nil if it has one.
