@@ -50,6 +50,8 @@ type Index struct {
 	Fit *CodebookFit `protobuf:"bytes,28,opt,name=fit,proto3" json:"fit,omitempty"`
 	// The effort level that a gateway has last chosen for each kind of search. A gateway that starts begins with these.
 	EffortLevels map[string]uint32 `protobuf:"bytes,29,rep,name=effort_levels,json=effortLevels,proto3" json:"effort_levels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// What the sampled queries of users need beyond the threshold_offset of each calibration. Set by a query node, and not negative.
+	QueryThresholdIncrease float64 `protobuf:"fixed64,30,opt,name=query_threshold_increase,json=queryThresholdIncrease,proto3" json:"query_threshold_increase,omitempty"`
 	// The columns of the term index that filters have used, the latest first. Set by query nodes, from feature version 5 on.
 	TermColumns   []*TermColumn `protobuf:"bytes,40,rep,name=term_columns,json=termColumns,proto3" json:"term_columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -175,6 +177,13 @@ func (x *Index) GetEffortLevels() map[string]uint32 {
 		return x.EffortLevels
 	}
 	return nil
+}
+
+func (x *Index) GetQueryThresholdIncrease() float64 {
+	if x != nil {
+		return x.QueryThresholdIncrease
+	}
+	return 0
 }
 
 func (x *Index) GetTermColumns() []*TermColumn {
@@ -562,7 +571,7 @@ var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\xc6\x06\n" +
+	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x80\a\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x121\n" +
@@ -578,7 +587,8 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\x0epurge_delay_ns\x18\x1a \x01(\x03R\fpurgeDelayNs\x12G\n" +
 	"\x12other_calibrations\x18\x1b \x03(\v2\x18.veclog.meta.CalibrationR\x11otherCalibrations\x12*\n" +
 	"\x03fit\x18\x1c \x01(\v2\x18.veclog.meta.CodebookFitR\x03fit\x12I\n" +
-	"\reffort_levels\x18\x1d \x03(\v2$.veclog.meta.Index.EffortLevelsEntryR\feffortLevels\x12:\n" +
+	"\reffort_levels\x18\x1d \x03(\v2$.veclog.meta.Index.EffortLevelsEntryR\feffortLevels\x128\n" +
+	"\x18query_threshold_increase\x18\x1e \x01(\x01R\x16queryThresholdIncrease\x12:\n" +
 	"\fterm_columns\x18( \x03(\v2\x17.veclog.meta.TermColumnR\vtermColumns\x1a?\n" +
 	"\x11EffortLevelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

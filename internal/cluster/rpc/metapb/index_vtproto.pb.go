@@ -34,6 +34,7 @@ func (m *Index) CloneVT() *Index {
 	r.Calibration = m.Calibration.CloneVT()
 	r.PurgeDelayNs = m.PurgeDelayNs
 	r.Fit = m.Fit.CloneVT()
+	r.QueryThresholdIncrease = m.QueryThresholdIncrease
 	if rhs := m.ObsoleteSignatureKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -298,6 +299,9 @@ func (this *Index) EqualVT(that *Index) bool {
 			return false
 		}
 	}
+	if this.QueryThresholdIncrease != that.QueryThresholdIncrease {
+		return false
+	}
 	if len(this.TermColumns) != len(that.TermColumns) {
 		return false
 	}
@@ -514,6 +518,14 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if m.QueryThresholdIncrease != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.QueryThresholdIncrease))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
 	}
 	if len(m.EffortLevels) > 0 {
 		for k := range m.EffortLevels {
@@ -1023,6 +1035,9 @@ func (m *Index) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.QueryThresholdIncrease != 0 {
+		n += 10
 	}
 	if len(m.TermColumns) > 0 {
 		for _, e := range m.TermColumns {
@@ -1642,6 +1657,17 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EffortLevels[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueryThresholdIncrease", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.QueryThresholdIncrease = float64(math.Float64frombits(v))
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TermColumns", wireType)
@@ -2841,6 +2867,17 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EffortLevels[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueryThresholdIncrease", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.QueryThresholdIncrease = float64(math.Float64frombits(v))
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TermColumns", wireType)

@@ -216,7 +216,7 @@ func (x *Selection) GetIsRefusable() bool {
 // ProbeSet is the extent at which a search of some shards has stopped. Keys are hashed, so it suits the other shards too.
 type ProbeSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The base codebook, then its extensions.
+	// The base codebook, then its extensions, then the version of the estimates unless the release precedes feature version 5.
 	CodebookIds []uint64 `protobuf:"fixed64,1,rep,packed,name=codebook_ids,json=codebookIds,proto3" json:"codebook_ids,omitempty"`
 	// A prefix of the order of the lists. list_distances[i] is the distance from the query to the centroid of lists[i].
 	Lists         []uint32  `protobuf:"fixed32,2,rep,packed,name=lists,proto3" json:"lists,omitempty"`
@@ -225,7 +225,9 @@ type ProbeSet struct {
 	ProbeCounts  []uint32  `protobuf:"varint,4,rep,packed,name=probe_counts,json=probeCounts,proto3" json:"probe_counts,omitempty"`
 	MaxEstimates []float32 `protobuf:"fixed32,5,rep,packed,name=max_estimates,json=maxEstimates,proto3" json:"max_estimates,omitempty"`
 	// The entry that the query would have in lists[0]. It is empty if lists is.
-	OwnEntry      []byte `protobuf:"bytes,6,opt,name=own_entry,json=ownEntry,proto3" json:"own_entry,omitempty"`
+	OwnEntry []byte `protobuf:"bytes,6,opt,name=own_entry,json=ownEntry,proto3" json:"own_entry,omitempty"`
+	// By how much the first estimate of a row to rescore may exceed max_estimates[0].
+	ScanSlack     float32 `protobuf:"fixed32,7,opt,name=scan_slack,json=scanSlack,proto3" json:"scan_slack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *ProbeSet) GetOwnEntry() []byte {
 		return x.OwnEntry
 	}
 	return nil
+}
+
+func (x *ProbeSet) GetScanSlack() float32 {
+	if x != nil {
+		return x.ScanSlack
+	}
+	return 0
 }
 
 // Coverage lists the selected shards that a response includes. The gateway reads the others elsewhere.
@@ -2294,14 +2303,16 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x11returns_probe_set\x18\b \x01(\bR\x0freturnsProbeSet\x123\n" +
 	"\tprobe_set\x18\t \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSet\x12!\n" +
 	"\fis_refusable\x18\v \x01(\bR\visRefusableJ\x04\b\n" +
-	"\x10\v\"\xcf\x01\n" +
+	"\x10\v\"\xee\x01\n" +
 	"\bProbeSet\x12!\n" +
 	"\fcodebook_ids\x18\x01 \x03(\x06R\vcodebookIds\x12\x14\n" +
 	"\x05lists\x18\x02 \x03(\aR\x05lists\x12%\n" +
 	"\x0elist_distances\x18\x03 \x03(\x02R\rlistDistances\x12!\n" +
 	"\fprobe_counts\x18\x04 \x03(\rR\vprobeCounts\x12#\n" +
 	"\rmax_estimates\x18\x05 \x03(\x02R\fmaxEstimates\x12\x1b\n" +
-	"\town_entry\x18\x06 \x01(\fR\bownEntry\"\xe3\x01\n" +
+	"\town_entry\x18\x06 \x01(\fR\bownEntry\x12\x1d\n" +
+	"\n" +
+	"scan_slack\x18\a \x01(\x02R\tscanSlack\"\xe3\x01\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12+\n" +
 	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\x12%\n" +

@@ -61,6 +61,7 @@ func (m *ProbeSet) CloneVT() *ProbeSet {
 		return (*ProbeSet)(nil)
 	}
 	r := new(ProbeSet)
+	r.ScanSlack = m.ScanSlack
 	if rhs := m.CodebookIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -899,6 +900,9 @@ func (this *ProbeSet) EqualVT(that *ProbeSet) bool {
 		}
 	}
 	if string(this.OwnEntry) != string(that.OwnEntry) {
+		return false
+	}
+	if this.ScanSlack != that.ScanSlack {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2049,6 +2053,12 @@ func (m *ProbeSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScanSlack != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ScanSlack))))
+		i--
+		dAtA[i] = 0x3d
 	}
 	if len(m.OwnEntry) > 0 {
 		i -= len(m.OwnEntry)
@@ -4054,6 +4064,9 @@ func (m *ProbeSet) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ScanSlack != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5486,6 +5499,17 @@ func (m *ProbeSet) UnmarshalVT(dAtA []byte) error {
 				m.OwnEntry = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanSlack", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ScanSlack = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10819,6 +10843,17 @@ func (m *ProbeSet) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OwnEntry = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanSlack", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ScanSlack = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
