@@ -19,6 +19,7 @@ type sampleRow struct {
 	unit, squaredNorm float64
 	// tailSquaredNorm is that of the part which a projection has removed.
 	tailSquaredNorm float64
+	isNearDuplicate bool
 }
 
 // addTo adds weight times the row to sum.

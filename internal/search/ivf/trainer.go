@@ -72,7 +72,7 @@ type Trainer struct {
 	earlier *Codebook
 }
 
-// NewTrainer returns a trainer of about listCount lists. A sample with few distinct rows gives fewer.
+// NewTrainer returns a trainer of about listCount lists. A sample with few distinct rows, or with near-duplicates, gives fewer.
 func NewTrainer(space vector.Space, listCount int, seed uint64) *Trainer {
 	return &Trainer{space: space, listCount: max(listCount, 1), seed: seed, sample: sample{layout: newLayout(space.Dimension), metric: space.Metric, hashes: map[uint64]struct{}{}}}
 }
@@ -104,6 +104,10 @@ func (t *Trainer) TrainOnWorkers(ctx context.Context, workers parallel.Workers) 
 	if err != nil {
 		return nil, err
 	}
+	// Near-duplicates would make the projection fit their noise, and then take lists of their own.
+	if rows, err = t.removeNearDuplicates(ctx, workers, rows, len(sample.rows)); err != nil {
+		return nil, err
+	}
 	quantizer := quantizer{transform: transform}
 	if quantizer.layout, quantizer.projection, err = t.fitProjection(ctx, workers, &transform, rows); err != nil {
 		return nil, err
@@ -111,7 +115,18 @@ func (t *Trainer) TrainOnWorkers(ctx context.Context, workers parallel.Workers) 
 	if err := projectSample(ctx, workers, &quantizer, rows); err != nil {
 		return nil, err
 	}
-	groupCount := chooseGroupCount(t.listCount)
+	if len(quantizer.basis) > 0 {
+		// Further rows differ mostly in their tails, which the lists ignore.
+		if rows, err = t.removeNearDuplicates(ctx, workers, rows, len(sample.rows)); err != nil {
+			return nil, err
+		}
+	}
+	// The best number of lists grows with the square root of the distinct rows.
+	totalListCount := int(math.Ceil(float64(t.listCount) * math.Sqrt(float64(len(rows))/float64(len(sample.rows)))))
+	if len(rows) < len(sample.rows) {
+		totalListCount = min(totalListCount, len(rows)/minRowsPerList)
+	}
+	groupCount := chooseGroupCount(totalListCount)
 	groups, err := trainClusters(ctx, workers, quantizer.newVector(), rows[:min(len(rows), groupCount*rowsPerGroup)], groupCount)
 	if err != nil {
 		return nil, err
@@ -123,7 +138,7 @@ func (t *Trainer) TrainOnWorkers(ctx context.Context, workers parallel.Workers) 
 	lists := make([]*clustering, len(groups.clusters))
 	err = workers.RunEach(ctx, len(lists), func(index int) (err error) {
 		group := &groups.clusters[index]
-		listCount := max(1, (len(group.members)*t.listCount+len(rows)/2)/len(rows))
+		listCount := max(1, (len(group.members)*totalListCount+len(rows)/2)/len(rows))
 		lists[index], err = trainClusters(ctx, parallel.Workers{}, group.getCentroid(groups.parent), group.members, listCount)
 		return err
 	})
