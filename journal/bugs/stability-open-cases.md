@@ -12,11 +12,16 @@ Each is a subtest of `TestKnownInstabilities`, which is expected to fail. It tri
 | `zone cut` | Six of 60 seeds still lag by over 150 ms 50 s after the cut; at first by at most 171 | [The returning followers still catch up](successor-precedence.md), over links that are nearly full |
 | `zone cut beside a late node` | With one node 60 ms late, 7 of 20 seeds exceed 1 s during the cut, with up to 2.7 s. Without that node none does | Probably that of `late node on full links`, with a third of the links gone; not traced |
 | `zone cut with frequent seals` | With a seal every 3 s, 10 of 20 seeds exceed 1 s after the zone's return, with up to 1.9 s. With the usual 10 s, one does, with 1.1 s | [The returning query nodes compete with their zone's followers](../log-control-loops.md#open-problems). Earlier runs missed it, because the simulated ones did not skip to a checkpoint |
-| `slow link with lost packets` | After [a fix of the election](log-resigned-leader-appends.md), one of 200 seeds misses the target, with 1.05 s | In that seed the node's latency stays 1 to 6 ms below the slowness threshold for 0.5 s, so it resigns 1 s after the onset |
 | `late node on full links` | Lags of up to 1.7 s | [Its peers have no capacity for its groups](../log-control-loops.md#open-problems) |
 | `overload on slow query links` | Goodput of 83 to 89% in four seeds, against 90%, and lags of up to 4.6 s | [A shard that lags by 1 s leaves the proposal window](query-link-overload.md) |
 
-The zone cuts and the `late node` lack link capacity, and the remaining slow link needs another threshold. No further tuning was tried, because [earlier variants](successor-precedence.md) only moved the misses to other seeds.
+The zone cuts and the `late node` lack link capacity. No further tuning was tried, because [earlier variants](successor-precedence.md) only moved the misses to other seeds.
+
+## Fixed: a slow link with lost packets
+
+Seed 6 lagged by 1.05 s, because the slow node resigned 1 s after the onset. We had blamed the threshold, since its commits stayed 1 to 6 ms below it. A trace showed that appends were by then arriving 50 to 300 ms late.
+That delay counted only once the peers reported the node as a slow follower, and the slow link held those reports back for 0.5 s. The node's own commits now confirm it too, if they take twice as long as its peers'.
+The longest lag of seeds 1 to 20 is 0.70 s. The tests are `TestSlowCommitsConfirmAnArrivalDelay` and `TestSlowNodeResignsAlthoughItsPeersReportsAreLate`.
 
 ## Seen on clusters: no capacity, or not repeated
 

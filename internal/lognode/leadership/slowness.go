@@ -256,8 +256,9 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying 
 	followerLatency := d.getFollowerLatency(peers)
 	latency, window := max(d.sample.MaxLatency, followerLatency), d.sumWindow()
 	peerLatency, peerStandingLatency := d.getPeerLatencies(peers)
-	// Alone, the arrival delay could be that of a slow gateway.
-	if followerLatency > latencyRatio*peerLatency {
+	// Alone, the arrival delay could be that of a slow gateway. The node's own commits must also be able to confirm it,
+	// because a slow link holds back the peers' reports of followerLatency.
+	if latency > latencyRatio*peerLatency {
 		latency = max(latency, d.getArrivalDelay())
 	}
 	if peerLatency > overloadLatency {

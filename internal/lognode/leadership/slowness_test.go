@@ -234,7 +234,7 @@ func TestWaitForReplicasRaisesOnlyTheStandingLatency(t *testing.T) {
 	require.Equal(t, Load{MaxLatency: latency, StandingLatency: queueAge, CommittedBytes: windowSampleCount}, load)
 }
 
-func TestArrivalDelayCountsOnlyIfThePeersSeeASlowFollower(t *testing.T) {
+func TestArrivalDelayBesideFastCommitsCountsOnlyIfThePeersSeeASlowFollower(t *testing.T) {
 	for follower, isSlow := range map[FollowerSample]bool{{HasBacklog: true}: true, {MaxLatency: 4 * normalLatency}: true, {MaxLatency: normalLatency}: false} {
 		c := runModel(t, time.Minute, func(c *modelCluster, index int) nodeState {
 			if index != 1 {
@@ -245,6 +245,19 @@ func TestArrivalDelayCountsOnlyIfThePeersSeeASlowFollower(t *testing.T) {
 		})
 		require.Equal(t, isSlow, c.countResignations() > 0, "%+v", follower)
 	}
+}
+
+// The node's link holds back the peers' reports, and its commits stay just below the threshold.
+func TestSlowCommitsConfirmAnArrivalDelay(t *testing.T) {
+	detector := SlownessDetector{Name: "a"}
+	report := PeerReport{Load: Load{MaxLatency: normalLatency, CommittedBytes: nodeBytes}, Follower: FollowerSample{MaxLatency: normalLatency}}
+	for now := sampleInterval; now <= 2*sampleInterval+minSlowDuration; now += sampleInterval {
+		detector.AddWrites(normalLatency+latencyMargin, nodeBytes)
+		detector.AddArrival(300*time.Millisecond, nodeBytes)
+		detector.ReportSuccessor()
+		detector.CloseSample(now, sampleInterval, false, []PeerReport{report, report})
+	}
+	require.Equal(t, Resigned, detector.phase)
 }
 
 // The fullest node's latency rises before that of its peers.

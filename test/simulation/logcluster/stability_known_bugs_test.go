@@ -26,7 +26,6 @@ func TestKnownInstabilities(t *testing.T) {
 		{getStabilityScenario("zone cut"), 8},
 		{StabilityScenario{"zone cut beside a late node", []int{6}, 0.77, false, buildFaultRun((*stabilityRun).cutZoneBesideLateNode, maxFaultLag, 0, 30*time.Second)}, 17},
 		{StabilityScenario{"zone cut with frequent seals", []int{6}, 0.77, false, buildFaultRun((*stabilityRun).cutZoneWithFrequentSeals, maxFaultLag, 0, 30*time.Second)}, 1},
-		{getStabilityScenario("slow link with lost packets"), 6},
 		{StabilityScenario{"late node on full links", []int{3}, 0.8, false, buildFaultRun((*stabilityRun).delayNode, maxFaultLag, 0, slowDuration)}, 2},
 		{StabilityScenario{"overload on slow query links", []int{3}, 0.4, false, (*stabilityRun).runQueryLinkOverload}, 1},
 	} {

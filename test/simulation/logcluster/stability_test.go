@@ -59,3 +59,10 @@ func TestQueuedAppendsOfAResignedLeaderDelayNoElection(t *testing.T) {
 	_, err := getStabilityScenario("slow link with lost packets").Run(0.25, 101, nil)
 	require.NoError(t, err)
 }
+
+// In seed 6, the slow node's commits stay just below the threshold, and its link holds back the peers' reports (journal/bugs/stability-open-cases.md).
+func TestSlowNodeResignsAlthoughItsPeersReportsAreLate(t *testing.T) {
+	t.Parallel()
+	_, err := getStabilityScenario("slow link with lost packets").Run(0.25, 6, nil)
+	require.NoError(t, err)
+}
