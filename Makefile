@@ -48,10 +48,10 @@ test:
 	status=$$?; for job in $$jobs; do wait $$job || status=1; done; exit $$status
 
 # Timers of testing/synctest that expire on several processors at once can crash the race detector (go.dev/issue/78156).
-TIMER_LOAD_TESTS = 'TestLateOrStutteringMirror|TestProbesKeepReadsAway|TestAdmittedSearchesStayFast|TestSearchGoodputStaysFlat|TestRecallComparison'
+TIMER_LOAD_TESTS = 'TestLateOrStutteringMirror|TestProbesKeepReadsAway|TestAdmittedSearchesStayFast|TestSearchGoodputStaysFlat|TestRecallComparison|TestWaitingInsertsSendOneWindow|TestGatewayDiscardsOnly|TestCredits'
 
 test-race:
-	$(GO) test $(TEST_FLAGS) -race -timeout 60m -cpu 1 -run $(TIMER_LOAD_TESTS) ./internal/gateway & job=$$!; \
+	$(GO) test $(TEST_FLAGS) -race -timeout 60m -cpu 1 -run $(TIMER_LOAD_TESTS) ./internal/gateway ./internal/gateway/admission & job=$$!; \
 	$(GO) test $(TEST_FLAGS) -race -timeout 60m -skip $(TIMER_LOAD_TESTS) $(UNIT_PACKAGES); \
 	status=$$?; wait $$job || status=1; exit $$status
 

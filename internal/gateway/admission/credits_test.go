@@ -123,7 +123,7 @@ func (f *creditFixture) requireGoodput(duration time.Duration, percent int) {
 	require.Greater(f.t, f.successCount, int(duration/serviceTime)*percent/100)
 }
 
-func TestCallersThatIgnoreTheRetryDelayWasteNoBody(t *testing.T) {
+func TestCreditsWasteNoBodyOfCallersThatIgnoreTheRetryDelay(t *testing.T) {
 	const callerCount, duration = 2000, 10 * time.Second
 	for _, transferDuration := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
 		runCreditTest(t, func(f *creditFixture) {
@@ -138,7 +138,7 @@ func TestCallersThatIgnoreTheRetryDelayWasteNoBody(t *testing.T) {
 	}
 }
 
-func TestModerateOverloadIsRefusedQuicklyAndEndsWithItsCause(t *testing.T) {
+func TestCreditsRefuseQuicklyAndOnlyDuringAModerateOverload(t *testing.T) {
 	const duration = 10 * time.Second
 	runCreditTest(t, func(f *creditFixture) {
 		f.offerLoad(duration, serviceTime/2, f.sendFastInsert)
@@ -153,7 +153,7 @@ func TestModerateOverloadIsRefusedQuicklyAndEndsWithItsCause(t *testing.T) {
 	})
 }
 
-func TestBurstAndFailoverWaitWithoutARefusal(t *testing.T) {
+func TestCreditsAbsorbABurstAndAFailover(t *testing.T) {
 	runCreditTest(t, func(f *creditFixture) {
 		for range 250 {
 			f.calls.Go(f.sendFastInsert)
@@ -169,7 +169,7 @@ func TestBurstAndFailoverWaitWithoutARefusal(t *testing.T) {
 	})
 }
 
-func TestStalledSendersCauseNoRefusal(t *testing.T) {
+func TestCreditsOfStalledSendersCauseNoRefusal(t *testing.T) {
 	runCreditTest(t, func(f *creditFixture) {
 		f.calls.Go(func() {
 			f.offerLoad(10*time.Second, 50*time.Millisecond, func() {
@@ -186,7 +186,7 @@ func TestStalledSendersCauseNoRefusal(t *testing.T) {
 	})
 }
 
-func TestWaitingInsertsDoNotExcludeThoseThatCannotWait(t *testing.T) {
+func TestCreditsDoNotExcludeWritesThatCannotWait(t *testing.T) {
 	runCreditTest(t, func(f *creditFixture) {
 		var refusalCount atomic.Int64
 		f.startCallers(2000, 5*time.Second, time.Millisecond)
@@ -200,7 +200,7 @@ func TestWaitingInsertsDoNotExcludeThoseThatCannotWait(t *testing.T) {
 	})
 }
 
-func TestRefusalsForAHotShardAreRateLimited(t *testing.T) {
+func TestCreditsLimitTheRateOfRefusalsForAHotShard(t *testing.T) {
 	const duration = 400 * time.Millisecond
 	runCreditTest(t, func(f *creditFixture) {
 		f.gate.RecordRefusal(time.Now(), 0, "hot shard", maxBackoff)
@@ -211,7 +211,7 @@ func TestRefusalsForAHotShardAreRateLimited(t *testing.T) {
 	})
 }
 
-func TestWaitingInsertsHaveAMemoryLimit(t *testing.T) {
+func TestCreditsLimitTheMemoryOfWaitingInserts(t *testing.T) {
 	const limit = 1 << 20
 	runCreditTest(t, func(f *creditFixture) {
 		f.waiter.Pool = NewPool(promauto.With(nil), "waiting_insert", limit)
@@ -224,7 +224,7 @@ func TestWaitingInsertsHaveAMemoryLimit(t *testing.T) {
 	})
 }
 
-func TestCreditOfAnotherCollectionDoesNotOpenAFullGate(t *testing.T) {
+func TestCreditsOfAnotherCollectionDoNotOpenAFullGate(t *testing.T) {
 	runCreditTest(t, func(f *creditFixture) {
 		f.offerLoad(2*time.Second, serviceTime/3, func() { _ = f.appendToLog(bodySize, nil) })
 		for f.gate.CheckOpen(time.Now()) == nil {
