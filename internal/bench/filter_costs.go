@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"sync"
@@ -36,12 +37,17 @@ type FilterCost struct {
 	// The CPU times are means per completed call, and include what the nodes use when idle. They are zero if no admin address is known.
 	QueryCPUMs  float64 `json:"query_cpu_ms"`
 	ServerCPUMs float64 `json:"server_cpu_ms"`
+	// These are the means of the work of the vector index.
+	ScannedLists   float64 `json:"scanned_lists"`
+	ScannedEntries float64 `json:"scanned_entries"`
+	RescoredRows   float64 `json:"rescored_rows"`
 }
 
-const filterCostHeader = "cell                                  matches  query CPU ms  all CPU ms  calls"
+const filterCostHeader = "cell                                  matches  query CPU ms  all CPU ms   lists  entries  vectors  calls"
 
 func (c FilterCost) String() string {
-	return fmt.Sprintf("%-35s %9.0f %13.2f %11.2f  %v", c.Name, c.MatchCount, c.QueryCPUMs, c.ServerCPUMs, c.SearchKind)
+	return fmt.Sprintf("%-35s %9.0f %13.2f %11.2f %7.0f %8.0f %8.0f  %v",
+		c.Name, c.MatchCount, c.QueryCPUMs, c.ServerCPUMs, c.ScannedLists, c.ScannedEntries, c.RescoredRows, c.SearchKind)
 }
 
 func (c *Config) registerFilterCostFlags(flags *pflag.FlagSet) {
@@ -159,6 +165,8 @@ func (m *costMeter) measureCell(ctx context.Context, cost FilterCost, concurrenc
 	}
 	callCount := float64(max(1, cost.Completed.Count))
 	cost.QueryCPUMs, cost.ServerCPUMs = 1000*usage.getRoleUsages()[metapb.RoleQuery].CPUSeconds/callCount, 1000*usage.getIncrease(cpuMetric)/callCount
+	cost.ScannedLists, cost.ScannedEntries = usage.getIncrease(scannedListsMetric)/callCount, usage.getIncrease(scannedEntriesMetric)/callCount
+	cost.RescoredRows = usage.getIncrease(rescoredRowsMetric) / callCount
 	fmt.Fprintln(m.progress, cost)
 	m.report.FilterCosts = append(m.report.FilterCosts, cost)
 }
@@ -167,6 +175,17 @@ func (m *costMeter) measureCell(ctx context.Context, cost FilterCost, concurrenc
 func (m *costMeter) measureReads(ctx context.Context, cost FilterCost, warmUp, send sendFunc) {
 	repeatCalls(ctx, costConcurrency, costConcurrency, 0, warmUp, func(time.Duration, error) {})
 	m.measureCell(ctx, cost, costConcurrency, costConcurrency, m.config.CellDuration, send)
+	if m.config.ProfileDirectory == "" {
+		return
+	}
+	// The profile has calls of its own, so that it does not add to the measured time.
+	duration := max(m.config.CellDuration, time.Second)
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	callers.Go(func() { repeatCalls(ctx, costConcurrency, 0, duration, warmUp, func(time.Duration, error) {}) })
+	if err := m.cluster.saveProfiles(ctx, filepath.Join(m.config.ProfileDirectory, cost.Name), duration); err != nil {
+		fmt.Fprintf(m.progress, "cell %s: %v\n", cost.Name, err)
+	}
 }
 
 func (m *costMeter) measureSearches(ctx context.Context) {

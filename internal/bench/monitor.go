@@ -15,6 +15,7 @@ const (
 	compactedBytesMetric = "veclog_flush_compacted_bytes_total"
 	electionMetric       = "veclog_log_elections_total"
 	coordinatorMetric    = "veclog_coordinator_active"
+	scannedListsMetric   = "veclog_query_list_probes_total"
 	scannedEntriesMetric = "veclog_query_list_scanned_rows_total"
 	rescoredRowsMetric   = "veclog_query_list_rescored_rows_total"
 	applyLatencyMetric   = "veclog_log_apply_latency_seconds"

@@ -79,24 +79,15 @@ func (r *candidateReader) readInParallel(ctx context.Context, job *scheduler.Job
 	return replica.GuardReads(r.lookup.iterateViews(), func() error {
 		return parallel.Workers{Count: workerCount}.RunEach(ctx, workerCount, func(int) error {
 			defer r.discardWork()
-			return repeatBatches(nil, readBatch)
+			batch := candidateBatchPool.Get().(*candidateBatch)
+			defer batch.release()
+			for {
+				if isDone, err := readBatch(batch); isDone || err != nil {
+					return err
+				}
+			}
 		})
 	})
-}
-
-// readOnCore must be called inside replica.GuardReads.
-func (r *candidateReader) readOnCore(ctx context.Context, core *scheduler.Core) error {
-	return repeatBatches(core, func(batch *candidateBatch) (bool, error) { return r.readBatch(ctx, batch) })
-}
-
-func repeatBatches(core *scheduler.Core, readBatch func(*candidateBatch) (isDone bool, _ error)) error {
-	batch := candidateBatchPool.Get().(*candidateBatch)
-	defer batch.release()
-	for batch.core = core; ; {
-		if isDone, err := readBatch(batch); isDone || err != nil {
-			return err
-		}
-	}
 }
 
 func (r *candidateReader) readBatch(ctx context.Context, batch *candidateBatch) (isDone bool, err error) {

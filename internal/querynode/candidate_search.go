@@ -14,6 +14,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 )
 
 // scoredGroupSize vectors are still in the CPU cache when their checksums are computed.
@@ -90,6 +92,14 @@ func (s *candidateScorer) scoreBatch(ctx context.Context, batch *candidateBatch)
 		}
 	}
 	return nil
+}
+
+// scoreSelectedRows is scoreBatch for rows that lookup selects, on a core that the caller holds.
+func (s *candidateScorer) scoreSelectedRows(ctx context.Context, core *scheduler.Core, lookup *termLookup, selected []termindex.RowID) error {
+	batch := candidateBatchPool.Get().(*candidateBatch)
+	defer batch.release()
+	batch.core, batch.isSelected, batch.rows = core, true, lookup.appendLiveRows(batch.rows, selected)
+	return s.scoreBatch(ctx, batch)
 }
 
 func (s *candidateScorer) limitDistance(bound float32) float32 {

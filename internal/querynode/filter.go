@@ -55,7 +55,7 @@ func (f *limitedFilter) isOverLimit() bool {
 
 func (f *limitedFilter) acceptFields(ctx context.Context, key, attributes []byte) bool {
 	isMatch := f.matchFields(ctx, key, attributes)
-	if !isMatch {
+	if !isMatch && ctx.Err() == nil {
 		f.rejectionCount.Add(1)
 	}
 	return isMatch

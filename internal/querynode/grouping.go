@@ -193,7 +193,9 @@ func (r *groupRounds) findHits(ctx context.Context) (_ postings.Result, isAnswer
 			r.search.ScaleMissRate(laterRoundMissFactor)
 		}
 		findHits, r.round.TopK, r.hitsPerCost, r.round.Accept = r.search.FindHits, 0, 0, r.acceptRow
-		r.lookup.lookUpRefinement(r.buildSelector()).attachToListQuery(&r.round)
+		if mask := r.lookup.lookUpRefinement(r.buildSelector()).newListMask(); mask != nil {
+			r.round.TestRows = mask.TestRows
+		}
 	}
 }
 

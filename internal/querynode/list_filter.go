@@ -2,30 +2,99 @@ package querynode
 
 import (
 	"context"
+	"sync"
 
+	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 )
 
-// attachToListQuery makes the expression decide about each candidate. It calls stop once the filter is over its limit.
-func (f *limitedFilter) attachToListQuery(ctx context.Context, query *postings.Query, stop func()) {
+// listFilter applies the filter of one search of the lists. The expression decides about each row, and the term index excludes
+// rows beforehand in one of three ways: it tests the rows that the search meets, it also selects the lists of the filter's
+// terms, or it lists all matches and selects their entries.
+type listFilter struct {
+	limitedFilter
+	lookup *termLookup
+	search *liveindex.Search
+	// testCount counts the rows that the index has tested. Beyond testLimit, listing the matches would have been cheaper.
+	testCount, testLimit int64
+	selection            *postings.Selection
+	// listedRows holds the matches if they are few enough to be scored one by one. It belongs to rowIDPool.
+	listedRows *[]termindex.RowID
+}
+
+var rowIDPool = sync.Pool{New: func() any { return new([]termindex.RowID) }}
+
+func (f *listFilter) release() {
+	if f.listedRows != nil {
+		rowIDPool.Put(f.listedRows)
+	}
+}
+
+// prepare chooses how rows are excluded. It sets listedRows if the search should score those instead.
+func (f *listFilter) prepare(scoredCountLimit int) {
+	switch lookup := f.lookup; {
+	case lookup.matches == nil || lookup.uncoveredRowCount > 0:
+	case lookup.prefersListing():
+		f.listMatches(scoredCountLimit)
+	default:
+		f.selection = f.search.SelectTermLists(lookup.terms, lookup.selector, lookup.matches, lookup.applied)
+		f.testLimit = lookup.getTestLimit()
+	}
+}
+
+// listMatches sets listedRows if there are at most scoredCountLimit matches, and otherwise selection if the lists can locate them.
+func (f *listFilter) listMatches(scoredCountLimit int) {
+	buffer := rowIDPool.Get().(*[]termindex.RowID)
+	*buffer, f.selection, f.testLimit = (*buffer)[:0], nil, 0
+	hasFewRows := true
+	f.lookup.matches.VisitRows(nil, func(rows []termindex.RowID) bool {
+		if hasFewRows && len(*buffer)+len(rows) <= scoredCountLimit {
+			*buffer = append(*buffer, rows...)
+			return true
+		} else if hasFewRows {
+			if hasFewRows, f.selection = false, f.search.StartSelection(); f.selection == nil {
+				return false
+			}
+			f.search.AddRows(f.selection, *buffer)
+		}
+		f.search.AddRows(f.selection, rows)
+		return true
+	})
+	if hasFewRows {
+		f.listedRows = buffer
+	} else {
+		rowIDPool.Put(buffer)
+	}
+}
+
+func (f *listFilter) isOverTestLimit() bool { return f.testLimit > 0 && f.testCount > f.testLimit }
+
+// attachToQuery calls stop once the search exceeds a limit of the filter.
+func (f *listFilter) attachToQuery(ctx context.Context, query *postings.Query, stop func()) {
 	yield := query.Yield
+	query.Selection = f.selection
 	query.Accept = func(row replica.StoredRow) bool {
 		if yield(); f.isOverLimit() {
 			stop()
 		}
 		return f.acceptFields(ctx, row.GetKey(), row.GetAttributes())
 	}
+	if mask := f.lookup.newListMask(); mask != nil {
+		query.TestRows = func(rows []termindex.RowID) uint64 {
+			if f.testCount += int64(len(rows)); f.isOverTestLimit() {
+				stop()
+			}
+			return mask.TestRows(rows)
+		}
+	}
 }
 
-// attachToListQuery makes query exclude the rows that are not candidates.
-func (l *termLookup) attachToListQuery(query *postings.Query) {
+// newListMask returns nil without a selector.
+func (l *termLookup) newListMask() *termindex.Mask {
 	if l.matches == nil {
-		return
+		return nil
 	}
-	mask := l.matches.NewMask(1 << 16)
-	query.MayMatch = func(shard *postings.ShardView, position uint64) bool {
-		return mask.TestRows([]termindex.RowID{termindex.NewRowID(shard.ShardIndex, position)}) != 0
-	}
+	return l.matches.NewMask(int(l.estimateTestCount()))
 }

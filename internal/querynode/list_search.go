@@ -95,27 +95,31 @@ func (a listSearch) searchViews(
 		lookup = lookUpTerms(a.indexes.terms, a.query.filter.getSelector(), coverage, views)
 		defer lookup.release()
 	}
-	var filter *limitedFilter
-	if a.query.filter != nil {
-		if lookup.uncoveredRowCount+lookup.getMaxSelectedCount() <= getMaxScoredCount(a.query.TopK, a.indexes.vectors.ReadsVectorsFromDisk()) {
+	var result postings.Result
+	var isAnswered bool
+	var err error
+	if a.query.filter == nil {
+		result, isAnswered, err = a.findHits(ctx, search, query, lookup)
+	} else {
+		if lookup.uncoveredRowCount > 0 && lookup.uncoveredRowCount < lookup.liveRowCount && lookup.estimateCandidateCount() <= minFullPassRowCount && !lookup.prefersScan() {
+			return attemptOutcome{kind: outcomeTooCostly}
+		}
+		filter := &listFilter{limitedFilter: limitedFilter{rowFilter: a.query.filter, rejectionLimit: lookup.getRejectionLimit(query.TopK)}, lookup: lookup, search: search}
+		defer filter.release()
+		result, isAnswered, err = a.findFilteredHits(ctx, query, filter)
+		switch {
+		case filter.listedRows != nil:
 			scorer := newCandidateScorer(a.indexes.vectors, a.query)
-			err := newCandidateReader(lookup, func(batch *candidateBatch) error { return scorer.scoreBatch(ctx, batch) }).readOnCore(ctx, core)
+			err := scorer.scoreSelectedRows(ctx, core, lookup, *filter.listedRows)
 			cost.vectorCount += int(scorer.vectorCount.Load())
 			return scorer.buildOutcome(err, lookup, coverage, views)
+		case filter.getError() != nil:
+			err = filter.getError()
+		case filter.isOverLimit() || err == nil && !isAnswered && filter.rejectionCount.Load() > int64(search.GetWork().VectorCount):
+			return attemptOutcome{kind: outcomeFilterTooSelective}
 		}
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithCancel(ctx)
-		defer cancel()
-		filter = &limitedFilter{rowFilter: a.query.filter, rejectionLimit: lookup.getRejectionLimit(query.TopK)}
-		filter.attachToListQuery(ctx, &query, cancel)
-		lookup.attachToListQuery(&query)
 	}
-	result, isAnswered, err := a.findHits(ctx, search, query, lookup)
-	switch {
-	case a.query.filter.getError() != nil:
-	case filter.isOverLimit() || err == nil && !isAnswered && filter != nil && filter.rejectionCount.Load() > int64(search.GetWork().VectorCount):
-		return attemptOutcome{kind: outcomeFilterTooSelective}
-	case err == nil && !isAnswered:
+	if err == nil && !isAnswered {
 		return attemptOutcome{kind: outcomeTooCostly}
 	}
 	outcome := a.query.buildOutcome(result.Hits, err, lookup, coverage, views)
@@ -126,6 +130,21 @@ func (a listSearch) searchViews(
 	}
 	return outcome
 }
+
+// findFilteredHits has no result if it has set filter.listedRows.
+func (a listSearch) findFilteredHits(ctx context.Context, query postings.Query, filter *listFilter) (result postings.Result, isAnswered bool, err error) {
+	scoredCountLimit := getMaxScoredCount(query.TopK, a.indexes.vectors.ReadsVectorsFromDisk())
+	for filter.prepare(scoredCountLimit); filter.listedRows == nil; filter.listMatches(scoredCountLimit) {
+		searchContext, stop := context.WithCancel(ctx)
+		filter.attachToQuery(searchContext, &query, stop)
+		result, isAnswered, err = a.findHits(searchContext, filter.search, query, filter.lookup)
+		if stop(); !filter.isOverTestLimit() || filter.isOverLimit() || ctx.Err() != nil {
+			break
+		}
+	}
+	return result, isAnswered, err
+}
+
 func (a listSearch) findHits(ctx context.Context, search *liveindex.Search, query postings.Query, lookup *termLookup) (_ postings.Result, isAnswered bool, _ error) {
 	if a.query.grouping != nil {
 		collector := newGroupCollector[replica.Hit](a.query.grouping, query.TopK)

@@ -25,15 +25,32 @@ const (
 	rejectionCostRatio = 50
 	// A search may reject rejectionsPerHit rows for each hit, plus minFullPassRowCount, or maxRejectionCountDuringBuild.
 	rejectionsPerHit, maxRejectionCountDuringBuild = 16, 4096
+	// Beyond about maxScoredCount matches, the lists are cheaper than the vectors, of which they read about maxScoredCountOnDisk.
+	maxScoredCount, maxScoredCountOnDisk = 2048, 128
+	// A search of the lists tests about as many rows as hold testsPerMatch matches. Up to minListedCount matches are always listed.
+	testsPerMatch, minListedCount = 600, 16384
 )
 
-// getMaxScoredCount returns the most candidates that a search scores one by one although it may use the lists.
-func getMaxScoredCount(topK int, readsVectorsFromDisk bool) int64 {
+// getMaxScoredCount returns the most matches that a search scores one by one although it may use the lists.
+func getMaxScoredCount(topK int, readsVectorsFromDisk bool) int {
 	if readsVectorsFromDisk {
-		return int64(128 + 2*topK)
+		return maxScoredCountOnDisk + 2*topK
 	}
-	return int64(2048 + 8*topK)
+	return maxScoredCount + 8*topK
 }
+
+// estimateTestCount returns about how many rows a search of the lists tests if the filter does not depend on the vectors.
+func (l *termLookup) estimateTestCount() int64 {
+	return min(testsPerMatch*l.liveRowCount/max(l.estimateCandidateCount(), 1), l.liveRowCount)
+}
+
+// prefersListing reports whether listing all matches costs less than testing the rows that a search of the lists meets.
+func (l *termLookup) prefersListing() bool {
+	return l.matches.GetMaxCount() <= max(l.estimateTestCount(), minListedCount)
+}
+
+// getTestLimit returns the number of tests after which a search lists the matches instead. That bounds the cost of a wrong estimate.
+func (l *termLookup) getTestLimit() int64 { return l.matches.GetMaxCount() + 2*l.estimateTestCount() }
 
 // prefersScan reports whether an exact scan costs less than scoring the candidates one by one.
 func (l *termLookup) prefersScan() bool {

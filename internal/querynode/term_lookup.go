@@ -115,13 +115,6 @@ func (l *termLookup) estimateCandidateCount() int64 {
 	return l.uncoveredRowCount + l.matches.EstimateCount()
 }
 
-func (l *termLookup) getMaxSelectedCount() int64 {
-	if l.matches == nil {
-		return 0
-	}
-	return l.matches.GetMaxCount()
-}
-
 // decidesFilter reports whether every live row that the index selects passes filter, whose selector l must have.
 func (l *termLookup) decidesFilter(filter *rowFilter) bool {
 	return l.matches != nil && filter.compiled.IsSelectorExact() && l.matches.IsExact()

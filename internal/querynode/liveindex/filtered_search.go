@@ -1,5 +1,11 @@
 package liveindex
 
+import (
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
+)
+
 // ComputeDistances is vector.Space.ComputeDistances for scattered rows, which may be on the disk. It needs no lists.
 // runBlocking is scheduler.Core.RunBlocking.
 func (c *Collection) ComputeDistances(query []float32, vectors [][]byte, distances []float32, runBlocking func(func())) {
@@ -8,3 +14,24 @@ func (c *Collection) ComputeDistances(query []float32, vectors [][]byte, distanc
 
 // ReadsVectorsFromDisk reports whether many of the vectors that searches have read lately were not in memory.
 func (n *Node) ReadsVectorsFromDisk() bool { return n.readahead.isEnabled.Load() }
+
+// StartSelection returns an empty postings.Query.Selection, or nil while the lists cannot locate rows. It invalidates the previous one.
+func (s *Search) StartSelection() *postings.Selection {
+	selection := s.searcher.StartSelection()
+	if _, isAll := selection.GetLists(); isAll {
+		return nil
+	}
+	return selection
+}
+
+// AddRows selects rows, which are in the views of the search. It overwrites them.
+func (s *Search) AddRows(selection *postings.Selection, rows []termindex.RowID) {
+	for positions := cast.Slice[uint64](rows); len(rows) > 0; {
+		shardIndex, count := rows[0].GetShardIndex(), 0
+		for ; count < len(rows) && rows[count].GetShardIndex() == shardIndex; count++ {
+			positions[count] = rows[count].GetPosition()
+		}
+		selection.AddRows(s.searcher.slots[shardIndex], positions[:count])
+		rows, positions = rows[count:], positions[count:]
+	}
+}

@@ -27,6 +27,7 @@ type layerSet struct {
 	// encoders holds *rowEncoder.
 	encoders  sync.Pool
 	searchers bufferpool.Pool[searcher]
+	termLists *termListCache
 }
 
 // recentRowSize estimates the bytes of an element of recentRows, with its key and its share of the map's nodes.
@@ -39,9 +40,10 @@ type slotRow struct {
 
 func (g *codebookLists) newLayerSet(loaded loadedCodebook, lists *postings.Lists) *layerSet {
 	l := &layerSet{codebookLists: g, extensionIDs: loaded.extensionIDs, codebook: loaded.codebook, lists: lists}
+	l.termLists = newTermListCache(l.codebook.ListCount(), int(g.collection.schema.GetShardCount()))
 	l.encoders.New = func() any { return newRowEncoder(l.codebook) }
 	l.searchers.New = func() *searcher {
-		s := &searcher{}
+		s := &searcher{slots: make([]postings.Slot, g.collection.schema.GetShardCount())}
 		s.Searcher = lists.NewSearcher(func(query []float32, vectors [][]byte, distances []float32) {
 			g.collection.computeDistances(query, vectors, distances, s.runBlocking)
 		})

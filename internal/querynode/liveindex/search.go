@@ -54,6 +54,8 @@ type searcher struct {
 	*postings.Searcher
 	runBlocking func(func())
 	views       postings.Views
+	// slots is indexed by shard, and valid for those of views.
+	slots []postings.Slot
 	// isInterrupted is set once a read error has left the buffers in an unknown state.
 	isInterrupted bool
 }
@@ -101,6 +103,7 @@ func (s *Search) AddView(source *Shard, view *replica.View) {
 	m := source.findPostings(s.layers.codebookLists)
 	if s.isCovered = s.isCovered && m.covers(view); s.isCovered {
 		s.searcher.views.SetView(m.slot, source.id.Index, view)
+		s.searcher.slots[source.id.Index] = m.slot
 		s.liveRowCount, s.shardCount = s.liveRowCount+view.LiveRowCount(), s.shardCount+1
 	}
 }

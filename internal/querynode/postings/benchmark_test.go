@@ -127,13 +127,9 @@ func attachFilter(t require.TestingT, query *postings.Query, expression string) 
 		return
 	}
 	compiled := compileFilter(t, expression)
-	accept := func(row replica.StoredRow) bool {
+	query.Accept = func(row replica.StoredRow) bool {
 		isMatch, err := compiled.Match(row.GetKey(), row.GetAttributes())
 		return isMatch && err == nil
-	}
-	query.Accept, query.MayMatch = accept, func(shard *postings.ShardView, position uint64) bool {
-		row, isLive := shard.View.FindLiveRow(position)
-		return isLive && accept(row)
 	}
 }
 

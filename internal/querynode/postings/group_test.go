@@ -17,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -95,7 +96,7 @@ func TestEveryMemberIsFoundByItsVectorWhileRepresentativesLeave(t *testing.T) {
 				// This extent excludes every estimate.
 				query := postings.Query{Vector: vectors[key], TopK: 1, TargetRecall: 0.5, Extent: &postings.Extent{ProbeCount: 1, MaxEstimate: -math.MaxFloat32}, MaxCandidateCount: 1 << 30}
 				query.Accept = func(row replica.StoredRow) bool { return string(row.GetKey()) == fmt.Sprint(key) }
-				query.MayMatch = func(_ *postings.ShardView, position uint64) bool { return position == uint64(key-999) }
+				query.TestRows = testEachRow(func(row termindex.RowID) bool { return row.GetPosition() == uint64(key-999) })
 				result, err := searcher.Search(t.Context(), slots, &query)
 				require.NoError(t, err)
 				require.Len(t, result.Hits, 1, "key %d", key)

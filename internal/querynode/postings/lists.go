@@ -105,7 +105,7 @@ type storage struct {
 	settledLayerCount atomic.Int32
 	// hasReplacedLayer is set while the rows of an extension may have returned to the unsettled lists of earlier layers.
 	hasReplacedLayer atomic.Bool
-	// placementVersion counts the changes of the extensions.
+	// placementVersion counts the changes of the extensions, and the allocations of slots.
 	placementVersion                           atomic.Uint64
 	listSetMutex                               sync.Mutex
 	listsWithDuplicates, listsWithStaleEntries map[*list]bool
@@ -206,6 +206,7 @@ var errNoFreeSlot = errors.New("all slots of the inverted lists are in use until
 
 // AllocateSlot returns a slot without entries.
 func (l *Lists) AllocateSlot() (Slot, error) {
+	l.placementVersion.Add(1)
 	l.slotMutex.Lock()
 	defer l.slotMutex.Unlock()
 	if last := len(l.freeSlots) - 1; last >= 0 {

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
@@ -59,6 +60,7 @@ type matchFinder struct {
 	encoders          [ivf.MaxLayerCount]*ivf.Encoder
 	ownRowFinder      ownRowFinder
 	ownRows           []reference
+	testedRows        [maxTestedRowCount]termindex.RowID
 	verifier          replica.RowVerifier
 	prefetchSink      byte
 }
@@ -148,10 +150,12 @@ func (f *matchFinder) resolveCandidates(ctx context.Context, candidates []candid
 			if added.id = added.reference.getGroupID(); f.markResolved(newGroupReference(added.id, false)) {
 				pending = append(pending, added)
 			}
-		case f.mayMatch(added.reference) && f.markResolved(added.reference):
+		default:
 			f.newMatches = append(f.newMatches, added)
 		}
 	}
+	selected := selectRows(f, f.newMatches[start:], func(row *match) reference { return row.reference })
+	f.newMatches = f.newMatches[:start+len(slices.DeleteFunc(selected, func(row match) bool { return !f.markResolved(row.reference) }))]
 	// Each of these short loops lets the CPU overlap the cache misses of all the groups.
 	for index := range pending {
 		pending[index].table = groups.getGroup(pending[index].id).members.Load()
@@ -184,27 +188,11 @@ func (f *matchFinder) resolveCandidates(ctx context.Context, candidates []candid
 	}
 }
 
-// appendNextMember appends to newMatches the first member from group.memberIndex on that may match, if there is one.
-func (f *matchFinder) appendNextMember(group match) (exists bool) {
-	for members := group.table.getMembers(); int(group.memberIndex) < len(members); group.memberIndex++ {
-		if group.reference = members[group.memberIndex].row; f.mayMatch(group.reference) && f.markResolved(group.reference) {
-			f.newMatches = append(f.newMatches, group)
-			return true
-		}
-	}
-	return false
-}
-
 // markResolved reports whether named is new to the search.
 func (f *matchFinder) markResolved(named reference) (isNew bool) {
 	previousCount := len(f.resolvedRows)
 	f.resolvedRows[named] = struct{}{}
 	return len(f.resolvedRows) > previousCount
-}
-
-// mayMatch excludes the rows that the views lack, and those that Query.MayMatch excludes.
-func (f *matchFinder) mayMatch(row reference) bool {
-	return f.views.includes(row) && (f.query.MayMatch == nil || f.query.MayMatch(&f.views[row.getSlot()], row.getPosition()))
 }
 
 func (f *matchFinder) countCompleteMatches() int {
@@ -252,7 +240,7 @@ func (f *matchFinder) appendIdenticalCodeMatches(ctx context.Context, output []m
 	if f.settledLayerCount > 0 {
 		f.ownRows = f.ownRowFinder.appendUnsettledOwnRows(f.ownRows, scanner.lists, f.query.Vector, f.settledLayerCount, &f.encoders)
 	}
-	f.ownRows = slices.DeleteFunc(f.ownRows, func(row reference) bool { return !f.mayMatch(row) })
+	f.ownRows = selectRows(f, f.ownRows, func(row *reference) reference { return *row })
 	for group := range slices.Chunk(f.ownRows, filterGroupSize) {
 		var rows [filterGroupSize]match
 		for index, row := range group {

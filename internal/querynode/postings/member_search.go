@@ -116,19 +116,21 @@ func (s *Searcher) openGroup(found *foundGroup, bound float32) (count int) {
 	finder.yieldCore()
 	codeEstimates, limit := s.estimateMembers(found, len(members)), s.getHitBound(finder.query.TopK)
 	m.estimates = m.estimates[:len(m.pending)]
-	addMember := func(index int, estimate float32) {
-		if added := &members[index]; index > int(found.memberIndex) && finder.mayMatch(added.row) && !m.isTied(added, finder.query.TopK) {
-			if m.estimates, m.pending = append(m.estimates, estimate), append(m.pending, added); estimate <= bound {
-				count++
-			}
-		}
-	}
 	m.indexes = ivf.AppendIndexesAtMost(m.indexes[:0], codeEstimates, limit)
-	for _, index := range m.indexes {
-		addMember(int(index), codeEstimates[index])
-	}
 	for index := len(codeEstimates); index < len(members); index++ {
-		addMember(index, found.estimate)
+		m.indexes = append(m.indexes, uint32(index))
+	}
+	m.indexes = slices.DeleteFunc(m.indexes, func(index uint32) bool {
+		return index <= uint32(found.memberIndex) || m.isTied(&members[index], finder.query.TopK)
+	})
+	for _, index := range selectRows(finder, m.indexes, func(index *uint32) reference { return members[*index].row }) {
+		estimate := found.estimate
+		if int(index) < len(codeEstimates) {
+			estimate = codeEstimates[index]
+		}
+		if m.estimates, m.pending = append(m.estimates, estimate), append(m.pending, &members[index]); estimate <= bound {
+			count++
+		}
 	}
 	m.estimates, m.indexes = padEstimates(m.estimates), m.indexes[:0]
 	return count
@@ -219,8 +221,9 @@ func (s *Searcher) rescoreFewMembers(ctx context.Context) (isExact bool, err err
 		found := &s.members.groups[index]
 		for members := range slices.Chunk(found.table.getMembers()[found.memberIndex+1:], filterGroupSize) {
 			start := len(rows)
-			for _, candidate := range members {
-				if !isFound[candidate.row] && s.finder.mayMatch(candidate.row) {
+			selected := s.finder.testRows(len(members), func(index int) reference { return members[index].row })
+			for index, candidate := range members {
+				if selected>>index&1 != 0 && !isFound[candidate.row] {
 					isFound[candidate.row], rows = true, append(rows, match{refinedRow: refinedRow{reference: candidate.row}})
 				}
 			}

@@ -21,6 +21,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -223,6 +224,18 @@ func selectRows(slots postings.Views, query postings.Query) map[postings.Slot][]
 	return positions
 }
 
+// testEachRow returns a postings.Query.TestRows.
+func testEachRow(mayMatch func(termindex.RowID) bool) func([]termindex.RowID) uint64 {
+	return func(rows []termindex.RowID) (selected uint64) {
+		for index, row := range rows {
+			if mayMatch(row) {
+				selected |= 1 << index
+			}
+		}
+		return selected
+	}
+}
+
 // searchLists derives its choices from the vector, so that a query is always searched in the same way.
 func (m *model) searchLists(slots postings.Views, query postings.Query, dropsBlocks bool) (hits []keyedHit, isExact bool) {
 	searcher := m.lists.NewSearcher(m.space.ComputeDistances)
@@ -234,6 +247,15 @@ func (m *model) searchLists(slots postings.Views, query postings.Query, dropsBlo
 		for slot, positions := range selectRows(slots, query) {
 			query.Selection.AddRows(slot, positions)
 		}
+	}
+	if query.Accept != nil && math.Float32bits(query.Vector[2])%3 > 0 {
+		isSelected := map[termindex.RowID]bool{}
+		for slot, positions := range selectRows(slots, query) {
+			for _, position := range positions {
+				isSelected[termindex.NewRowID(slots[slot].ShardIndex, position)] = true
+			}
+		}
+		query.TestRows = testEachRow(func(row termindex.RowID) bool { return isSelected[row] })
 	}
 	// Half of the searches reach their TopK in a second stage.
 	first := query

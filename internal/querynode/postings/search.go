@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
@@ -44,8 +45,8 @@ type Query struct {
 	Route  ivf.Route
 	// Accept is nil, or the filter.
 	Accept func(replica.StoredRow) bool
-	// MayMatch is nil, or excludes rows without reading them. Accept must reject every row that it excludes.
-	MayMatch func(shard *ShardView, position uint64) bool
+	// TestRows is nil, or a termindex.Mask.TestRows, which excludes rows without reading them. Accept must reject every row that it excludes.
+	TestRows func([]termindex.RowID) uint64
 	// Selection is nil, or a result of StartSelection with every row that Accept may pass. The scan skips the other entries.
 	Selection *Selection
 	// MaxCandidateCount bounds the memory: the rescored rows and the rejected ones.
