@@ -34,7 +34,6 @@ func (s *servedShard) publishViewLocked() {
 // it was selected. The views are valid until read ends. The caller must call checkCorruption after it has used a view.
 func loadViews(read *epoch.Epoch, shards []*servedShard, visit func(*servedShard, *replica.View)) *querypb.Coverage {
 	shards[0].readers.AssertReading(read)
-	prefetchViews(shards)
 	coverage := newCoverage(len(shards))
 	for _, served := range shards {
 		// The check comes first, because discarding a corrupt replica clears isCorrupt.
@@ -47,17 +46,4 @@ func loadViews(read *epoch.Epoch, shards []*servedShard, visit func(*servedShard
 		}
 	}
 	return coverage
-}
-
-// prefetchViews loads the cache lines that a search reads for each of shards. The loop is short, so the CPU overlaps the cache
-// misses of many shards, which the calls of visit would separate.
-func prefetchViews(shards []*servedShard) {
-	for _, served := range shards {
-		if view := served.publishedView.Load(); view != nil {
-			_ = view.GetCorruption() // checkCorruption reports it.
-		}
-		if served.indexes.vectors != nil {
-			served.indexes.vectors.PrefetchPostings()
-		}
-	}
 }

@@ -65,13 +65,6 @@ func (s *Shard) findPostings(g *codebookLists) *shardPostings {
 	return nil
 }
 
-// PrefetchPostings loads the cache lines that Search.AddView reads. The compiler keeps an atomic load whose result is unused.
-func (s *Shard) PrefetchPostings() {
-	if m := s.firstPostings.Load(); m != nil {
-		m.lastCovered.Load()
-	}
-}
-
 func (s *Shard) setPostingsLocked(allPostings []*shardPostings) {
 	s.allPostings.Store(&allPostings)
 	var first *shardPostings
