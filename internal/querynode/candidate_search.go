@@ -154,7 +154,7 @@ func (n *queryNode) searchCandidates(ctx context.Context, indexes *collectionInd
 	read, startTime := admittedRead{node: n}, time.Now()
 	if attempt.method == methodFullPass {
 		var err error
-		if read, err = n.beginAdmittedRead(ctx, indexes, shards, query.filter); err != nil {
+		if read, err = n.beginAdmittedRead(ctx, indexes, shards, query.filter, query.isRefusable); err != nil {
 			return newFailure(err)
 		}
 	} else {

@@ -16,7 +16,7 @@ func (n *queryNode) countMatches(ctx context.Context, indexes *collectionIndexSe
 	if err != nil {
 		return nil, convertRequestError(ctx, fmt.Errorf("filter: %w", err))
 	}
-	read, err := n.beginAdmittedRead(ctx, indexes, shards, filter)
+	read, err := n.beginAdmittedRead(ctx, indexes, shards, filter, false)
 	if err != nil {
 		return nil, err
 	}

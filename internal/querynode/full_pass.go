@@ -1,8 +1,11 @@
 package querynode
 
 import (
+	"container/list"
 	"context"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
@@ -29,6 +32,10 @@ type fullPassLimiter struct {
 	cores          *semaphore.Weighted
 	waiterCount    atomic.Int64
 	maxWaiterCount int64
+
+	mutex sync.Mutex
+	// waitStartTimes has the time.Time of each read that waits for a slot and for no index, the oldest first.
+	waitStartTimes list.List
 }
 
 func newFullPassLimiter(coreCount, maxPendingReadCount int) *fullPassLimiter {
@@ -51,15 +58,15 @@ type admittedRead struct {
 }
 
 // beginAdmittedRead waits for the collection's turn if the read needs a full pass, or for the term index if that is built first.
-// It holds no view meanwhile. After a nil error the caller must call end.
-func (n *queryNode) beginAdmittedRead(ctx context.Context, indexes *collectionIndexSet, shards []*servedShard, filter *rowFilter) (admittedRead, error) {
+// It holds no view meanwhile. isRefusable is that of querypb.Selection. After a nil error the caller must call end.
+func (n *queryNode) beginAdmittedRead(ctx context.Context, indexes *collectionIndexSet, shards []*servedShard, filter *rowFilter, isRefusable bool) (admittedRead, error) {
 	for waitsForBuild := filter.getSelector() != nil; ; waitsForBuild = false {
 		read := admittedRead{filteredRead: beginFilteredRead(indexes, shards, filter), node: n}
 		if !read.needsFullPass(filter) {
 			return read, nil
 		}
 		read.end()
-		if hasSlot, err := n.fullPasses.waitForSlot(ctx, indexes, filter, waitsForBuild); err != nil {
+		if hasSlot, err := n.fullPasses.waitForSlot(ctx, indexes, filter, waitsForBuild, isRefusable); err != nil {
 			return admittedRead{}, err
 		} else if hasSlot {
 			if read.filteredRead = beginFilteredRead(indexes, shards, filter); !read.needsFullPass(filter) {
@@ -74,7 +81,7 @@ func (n *queryNode) beginAdmittedRead(ctx context.Context, indexes *collectionIn
 	}
 }
 
-func (l *fullPassLimiter) waitForSlot(ctx context.Context, indexes *collectionIndexSet, filter *rowFilter, waitsForBuild bool) (hasSlot bool, _ error) {
+func (l *fullPassLimiter) waitForSlot(ctx context.Context, indexes *collectionIndexSet, filter *rowFilter, waitsForBuild, isRefusable bool) (hasSlot bool, _ error) {
 	defer l.waiterCount.Add(-1)
 	if l.waiterCount.Add(1) > l.maxWaiterCount {
 		return false, errTooManyFullPasses
@@ -86,6 +93,13 @@ func (l *fullPassLimiter) waitForSlot(ctx context.Context, indexes *collectionIn
 			_ = indexes.terms.WaitForBuild(waitContext, filter.getSelector()) // It fails only once waitContext has ended.
 			cancel()
 		}()
+	} else {
+		waiter, longestWait := l.addWaiter()
+		defer l.removeWaiter(waiter)
+		// This is the scheduler's rule for costly jobs, which cannot see this queue.
+		if isRefusable && longestWait > scheduler.MaxCostlyWait && len(indexes.fullPassSlot) > 0 {
+			return false, errCostlySearchRefused
+		}
 	}
 	select {
 	case indexes.fullPassSlot <- struct{}{}:
@@ -93,6 +107,19 @@ func (l *fullPassLimiter) waitForSlot(ctx context.Context, indexes *collectionIn
 	case <-waitContext.Done():
 		return false, status.FromContextError(ctx.Err()).Err()
 	}
+}
+
+func (l *fullPassLimiter) addWaiter() (waiter *list.Element, longestWait time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	waiter = l.waitStartTimes.PushBack(time.Now())
+	return waiter, time.Since(l.waitStartTimes.Front().Value.(time.Time))
+}
+
+func (l *fullPassLimiter) removeWaiter(waiter *list.Element) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.waitStartTimes.Remove(waiter)
 }
 
 func (r admittedRead) isFullPass() bool { return r.fullPassSlot != nil }
@@ -103,9 +130,7 @@ func (r admittedRead) readCandidates(ctx context.Context, job *scheduler.Job, ma
 	if !r.isFullPass() {
 		return reader.readInParallel(ctx, job, maxWorkerCount, nil)
 	}
-	if err := job.DeclareCostly(); err != nil {
-		return err
-	}
+	job.DeclareCostly()
 	r.node.metrics.fullPasses.Inc()
 	return reader.readInParallel(ctx, job, min(maxWorkerCount, r.node.fullPasses.coreCount), r.node.fullPasses.cores)
 }

@@ -15,7 +15,7 @@ import (
 var errDeadlineTooNear = status.Error(codes.Aborted, "the search has waited for other searches until it could no longer meet its deadline")
 
 // errCostlySearchRefused has a code of its own, because it does not show that the node is slow for other searches.
-var errCostlySearchRefused = status.Error(codes.FailedPrecondition, "the search is costly, and other costly searches are already waiting for cores")
+var errCostlySearchRefused = status.Error(codes.FailedPrecondition, "the search is costly, and other costly searches are already waiting")
 
 // outcomeKind is how an attempt to answer a search has ended.
 type outcomeKind uint8

@@ -17,9 +17,9 @@ const (
 	firstCostlyLevel = 2
 	// CostlyRunTime is the run time at which a job reaches firstCostlyLevel.
 	CostlyRunTime = firstLevelRunTime * levelGrowth
-	// A costly job is refused while another of its class has waited for a core this much longer than itself. The jobs of a
+	// A costly job is refused while another of its class has waited for a core MaxCostlyWait longer than itself. The jobs of a
 	// burst wait equally long, so they do not refuse each other.
-	maxCostlyWait = 250 * time.Millisecond
+	MaxCostlyWait = 250 * time.Millisecond
 	// The refusal of a job that has run discards its work. Below minCheapShare that would lower the goodput, and is not needed:
 	// the typical search then waits, so the gateway refuses the excess.
 	minCheapShare = 2.0 / 3
@@ -30,14 +30,11 @@ const (
 // ErrOverloaded refuses a job with IsRefusable.
 var ErrOverloaded = errors.New("costly jobs exceed the cores")
 
-// DeclareCostly makes a job that has not run yet wait behind cheap ones. It returns nil or ErrOverloaded.
-func (j *Job) DeclareCostly() error {
+// DeclareCostly makes a job that has not run yet wait behind cheap ones.
+func (j *Job) DeclareCostly() {
 	j.scheduler.mutex.Lock()
 	defer j.scheduler.mutex.Unlock()
-	if j.isCostly = true; j.IsRefusable && j.hasCostlyBacklogLocked(time.Now()) {
-		return ErrOverloaded
-	}
-	return nil
+	j.isCostly = true
 }
 
 // admitIfCostly is called at the end of a time slice. It reports whether the job may continue.
@@ -55,12 +52,11 @@ func (j *Job) mayDiscardWorkLocked() bool {
 	return j.IsRefusable && j.scheduler.cheapShare >= minCheapShare
 }
 
-// hasCostlyBacklogLocked ignores a job that holds a core, because the other workers of a parallel job may wait for as long as it runs.
 func (j *Job) hasCostlyBacklogLocked(now time.Time) bool {
 	for _, q := range j.state.levels[min(firstCostlyLevel, len(j.state.levels)):] {
 		for element := q.requests.Front(); element != nil; element = element.Next() {
 			request := element.Value.(*Core)
-			if request.job.coreCount == 0 && request.getWaitLocked(now) > j.waitTime+maxCostlyWait {
+			if request.getWaitLocked(now) > j.waitTime+MaxCostlyWait {
 				return true
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -97,26 +96,12 @@ func TestBurstOfCostlyJobsIsRefusedOnlyBeyondTheThreadLimit(t *testing.T) {
 	}
 }
 
-func TestDeclaredJobIsRefusedOnlyWhileAnotherHasWaitedLong(t *testing.T) {
+func TestDeclaredJobYieldsToCheapOnesFromItsStart(t *testing.T) {
 	runSimulation(t, 1, func(s *simulation) {
-		startDeclaredJob := func(isRefusable bool) error {
-			job := s.StartJob(s.t.Context(), Class{})
-			job.IsRefusable = isRefusable
-			err := job.DeclareCostly()
-			s.jobs.Go(func() {
-				if err == nil {
-					_ = job.Run(func(*Core) { time.Sleep(time.Second) })
-				}
-				job.Finish()
-			})
-			synctest.Wait()
-			return err
-		}
-		require.NoError(t, startDeclaredJob(true))
-		time.Sleep(2 * maxCostlyWait)
-		require.NoError(t, startDeclaredJob(true))
-		time.Sleep(maxCostlyWait + time.Millisecond)
-		require.ErrorIs(t, startDeclaredJob(true), ErrOverloaded)
-		require.NoError(t, startDeclaredJob(false))
+		s.startJobs(s.t.Context(), 200, Class{}, time.Millisecond)
+		job := s.StartJob(s.t.Context(), Class{Kind: 1})
+		job.DeclareCostly()
+		require.NoError(t, job.Run(func(core *Core) { s.compute(s.t.Context(), core, firstLevelRunTime) }))
+		require.GreaterOrEqual(t, job.Finish().WaitTime, costlyLevelCost*(firstLevelRunTime-minTimeSlice))
 	})
 }
