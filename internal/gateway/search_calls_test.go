@@ -134,3 +134,23 @@ func TestCostlySearchDoesNotSendTheCheapOnesToTheMirror(t *testing.T) {
 		require.InDelta(t, 200, callCounts["a"].Load(), 80)
 	})
 }
+
+// A search that reads only the matches of its filter is exact, but shares no work with the others in its queue.
+func TestExactSearchesOfMatchesGetTheShortQueueOfAnOverload(t *testing.T) {
+	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+		const searchTime = time.Millisecond
+		core := make(chan struct{}, 1)
+		startIndexedCluster(fixture, "a", func(ctx context.Context, _ string, _ *querypb.SearchRequest, response *querypb.SearchResponse) error {
+			start := time.Now()
+			core <- struct{}{}
+			defer func() { <-core }()
+			response.QueueWaitNs, response.Cost = uint64(time.Since(start)), &querypb.SearchCost{Method: querypb.SearchMethod_SEARCH_METHOD_MATCHES}
+			return wait.Sleep(ctx, searchTime)
+		})
+		result := offerSearches(t, []*testService{fixture.service}, searchTime/2, 4*time.Second, 2*time.Second)
+		require.Greater(t, len(result.latencies), 1900)
+		require.Less(t, slices.Max(result.latencies), 60*time.Millisecond)
+		// At this load 1% of the searches need eight attempts, and rows must be findable within 500 ms.
+		require.Less(t, 7*apierror.Convert(result.lastRefusal).RetryDelay+slices.Max(result.latencies), 400*time.Millisecond)
+	})
+}

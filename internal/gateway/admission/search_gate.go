@@ -16,6 +16,9 @@ const (
 	maxSearchWait        = 400 * time.Millisecond
 	minQueueLength       = 256
 	minUrgentQueueLength = 8
+	// The queue of searches that share no scan overflows at a predicted wait of maxBurstWait already. At the onset of an overload,
+	// maxSearchWait would delay over 1% of a minute's searches by more than 150 ms. It still applies to a stall.
+	maxBurstWait = 250 * time.Millisecond
 	// A queue that has overflowed absorbs no burst. Until overloadHoldTime passes without a refusal, searches of the index
 	// may therefore wait only standingSearchWait, not counting minUrgentQueueLength others. That term gives all gateways equal shares.
 	standingSearchWait = 30 * time.Millisecond
@@ -60,8 +63,9 @@ type SearchGate struct {
 // SearchOutcome describes an answered search.
 type SearchOutcome struct {
 	QueueWait time.Duration
-	IsExact   bool
-	// LacksLists means that the search was exact only because the index does not serve.
+	// IsScanned is false for an exact search that has only read the matches of its filter.
+	IsScanned bool
+	// LacksLists means that the search has scanned only because the index does not serve.
 	LacksLists bool
 }
 
@@ -94,8 +98,9 @@ func (g *SearchGate) CheckOpen(now, deadline time.Time) error {
 	if g.queueLength >= minQueueLength || g.lastOutcome.LacksLists && g.queueLength >= minQueueLengthWithoutLists {
 		expectedWait, allowedWait = max(expectedWait, now.Sub(g.progressTime)), min(allowedWait, maxSearchWait)
 	}
-	// Exact searches share scans, so a short queue would lower their throughput.
-	if now.Before(g.overloadEndTime) && !g.lastOutcome.IsExact && g.predictWaitLocked(g.queueLength-minUrgentQueueLength) > standingSearchWait {
+	hasOverflowed := now.Before(g.overloadEndTime) || g.queueLength >= minQueueLength && g.predictWaitLocked(g.queueLength) > maxBurstWait
+	// Searches share their scans, so a short queue would lower their throughput.
+	if hasOverflowed && !g.lastOutcome.IsScanned && g.predictWaitLocked(g.queueLength-minUrgentQueueLength) > standingSearchWait {
 		allowedWait = standingSearchWait
 	} else if expectedWait <= allowedWait {
 		return nil
@@ -136,8 +141,8 @@ func (g *SearchGate) FinishSearch(now time.Time, permit SearchPermit, outcome *S
 	}
 	// In a long queue, the whole latency counts: it includes waits for the network and for this gateway's processors.
 	waitPerSearch := now.Sub(permit.startTime) / time.Duration(max(permit.queueLength, minQueueLength))
-	// Exact searches share scans, so the wait in a short queue predicts nothing about a long one.
-	if !outcome.IsExact || outcome.LacksLists {
+	// Searches share their scans, so the wait in a short queue predicts nothing about a long one.
+	if !outcome.IsScanned || outcome.LacksLists {
 		waitPerSearch = max(waitPerSearch, outcome.QueueWait/time.Duration(permit.queueLength))
 	}
 	sample := math.Log(max(1, float64(waitPerSearch)/float64(minWaitPerSearch)))

@@ -22,11 +22,25 @@ type nodeHits struct {
 	isFirstRound bool
 }
 
+// isScanned infers the method of a node of feature version 4, which reports none.
+func (h nodeHits) isScanned() bool {
+	switch h.Cost.GetMethod() {
+	case querypb.SearchMethod_SEARCH_METHOD_SCAN, querypb.SearchMethod_SEARCH_METHOD_SCAN_DURING_BUILD, querypb.SearchMethod_SEARCH_METHOD_SCAN_WITHOUT_LISTS:
+		return true
+	case querypb.SearchMethod_SEARCH_METHOD_UNSPECIFIED:
+		return !h.IsApproximate
+	default:
+		return false
+	}
+}
+
 // searchResult is the merged answer of the query nodes.
 type searchResult struct {
 	hits                      []*querypb.Hit
 	position                  string
 	isApproximate, lacksLists bool
+	// isScanned is true if every node has answered from a scan, which concurrent searches share.
+	isScanned bool
 	// isQueryVectorOutdated means that the row of a search by key has changed since its vector was read.
 	isQueryVectorOutdated bool
 	// queueWait is that of the planning node, plus the longest of the others.
@@ -127,11 +141,12 @@ func (r *reader) findBestHits(ctx context.Context, route *fanout.ReadRoute, quer
 		read.AcceptsProbeSet, read.QueryHash = true, xxhash.Sum64(vector.AsBytes(query.Vector))
 	}
 	responses, position, err := fanout.ReadShards(ctx, r.Reader, route, read)
-	result := searchResult{hits: hits.hits, position: position}
+	result := searchResult{hits: hits.hits, position: position, isScanned: true}
 	var planningWait time.Duration
 	for _, response := range responses {
 		result.isApproximate = result.isApproximate || response.IsApproximate
 		result.isQueryVectorOutdated = result.isQueryVectorOutdated || response.IsQueryVectorOutdated
+		result.isScanned = result.isScanned && response.isScanned()
 		result.lacksLists = result.lacksLists || response.Coverage.LacksLists
 		if result.queueWait = max(result.queueWait, planningWait+time.Duration(response.QueueWaitNs)); response.isFirstRound {
 			planningWait = result.queueWait

@@ -124,7 +124,7 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 		gate.FinishSearch(time.Now(), permit, nil)
 		return nil, "", err
 	}
-	gate.FinishSearch(time.Now(), permit, &admission.SearchOutcome{QueueWait: best.queueWait, IsExact: !best.isApproximate, LacksLists: best.lacksLists})
+	gate.FinishSearch(time.Now(), permit, &admission.SearchOutcome{QueueWait: best.queueWait, IsScanned: best.isScanned, LacksLists: best.lacksLists})
 	if best.isQueryVectorOutdated {
 		return nil, "", errQueryVectorOutdated
 	}
