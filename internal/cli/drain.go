@@ -25,7 +25,8 @@ func newDrainCommand() *cobra.Command {
 		Use:   "drain NODE [OTHER_NODE]",
 		Short: "Move everything off a node, so that it can be removed",
 		Long: "Move everything off a node of any role and wait until it can be stopped. The drain continues if this\n" +
-			"command is interrupted. A node of that name receives nothing, even after a restart, until --cancel.\n" +
+			"command is interrupted. The node receives nothing, even after a restart, until --cancel. Once it has\n" +
+			"stopped, a node with another data directory can use its name.\n" +
 			"No drain may leave two meta voters: add a meta node first, or name two of three to keep only one.",
 		Args: requireArguments,
 	}

@@ -26,6 +26,8 @@ type Observations struct {
 	Collections []Collection
 	// UnstoppedGateways are the drained gateways that may still run, and that were replaced or block alias switches.
 	UnstoppedGateways []string
+	// RestartedDrainedNodes have started again with their old directories after a complete drain.
+	RestartedDrainedNodes []string
 	// AreAliasSwitchesBlocked means that enough log nodes lack a lease to let those gateways resolve aliases.
 	AreAliasSwitchesBlocked bool
 	// StalledDrops are the drops whose last rows are not sealed after MaxDropSealDuration.
@@ -136,6 +138,7 @@ func Diagnose(observations Observations) (problems []Problem, verdicts map[strin
 	d.addCoordinationImpacts()
 	d.addErasureImpacts()
 	d.addFenceImpacts()
+	d.addDrainImpacts()
 	d.addDropImpacts()
 
 	for _, f := range d.findings {

@@ -229,6 +229,14 @@ func (d *diagnosis) addDropImpacts() {
 	}
 }
 
+// addDrainImpacts reports the nodes that the operator may believe to be in service.
+func (d *diagnosis) addDrainImpacts() {
+	for _, name := range d.RestartedDrainedNodes {
+		addImpact(d.explainBy(nil, fmt.Sprintf("node %s has started again after its drain", name), name),
+			impact{description: fmt.Sprintf("it receives no work; stop it, or run `veclog drain --cancel %s`", name)})
+	}
+}
+
 // addFenceImpacts reports the gateways that only the operator can declare stopped.
 func (d *diagnosis) addFenceImpacts() {
 	for _, name := range d.UnstoppedGateways {

@@ -24,6 +24,8 @@ type CatalogState struct {
 	LiveNodes map[string]bool
 	// Draining holds the names that `veclog drain` marked, including nodes that are no longer registered.
 	Draining map[string]bool
+	// RemovedNodes holds those of Draining that have stopped after their drain was complete.
+	RemovedNodes map[string]bool
 	// Collections, CollectionsByName and Placements exclude dropped collections. CollectionsByName also excludes SoftDeleted.
 	Collections       map[uint64]*metapb.Collection
 	CollectionsByName map[string]*metapb.Collection
@@ -116,6 +118,7 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		Nodes:               map[string]*metapb.Node{},
 		LiveNodes:           map[string]bool{},
 		Draining:            map[string]bool{},
+		RemovedNodes:        map[string]bool{},
 		Collections:         map[uint64]*metapb.Collection{},
 		CollectionsByName:   map[string]*metapb.Collection{},
 		DiscoveryTimes:      map[uint64]time.Time{},
@@ -175,7 +178,7 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 	case livenessPrefix:
 		return func(s *CatalogState) { s.LiveNodes[name] = true }, nil
 	case drainPrefix:
-		return func(s *CatalogState) { s.Draining[name] = true }, nil
+		return func(s *CatalogState) { s.Draining[name], s.RemovedNodes[name] = true, len(value) > 0 }, nil
 	case collectionPrefix:
 		collection, discoveryTime := &metapb.Collection{}, time.Now()
 		return func(s *CatalogState) {

@@ -88,11 +88,11 @@ func (s *Store) AddArchivedTombstones(ctx context.Context, state *CatalogState, 
 	return &extended, nil
 }
 
-// DeleteNode deletes the record of a drained node. It returns ErrConflict if the node has registered
+// DeleteNode deletes the record of a drained node, and limits its drain mark to its data directory. It returns ErrConflict if the node has registered
 // again or is no longer marked as draining.
 func (s *Store) DeleteNode(ctx context.Context, readState *CatalogState, name string) error {
 	conditions := []clientv3.Cmp{
 		requireNoWriteAfter(nodePrefix+name, readState.Revision), requireAbsent(livenessPrefix + name), clientv3.Compare(clientv3.CreateRevision(drainPrefix+name), ">", 0),
 	}
-	return s.commitDecision(ctx, readState, conditions, clientv3.OpDelete(nodePrefix+name))
+	return s.commitDecision(ctx, readState, conditions, clientv3.OpDelete(nodePrefix+name), clientv3.OpPut(drainPrefix+name, readState.Nodes[name].GetDirectoryId()))
 }

@@ -17,7 +17,7 @@ import (
 
 // DrainNode marks a node so that the coordinator moves everything off it, and returns how many log groups
 // and shards still depend on it. A meta node is removed from etcd. Repeat the call until the count is zero.
-// The mark stays, also across restarts, until CancelDrain.
+// The mark stays, also across restarts, until CancelDrain or newDrainRelease.
 //
 // It returns ErrNotFound for an unknown node, and ErrConflict if too few live nodes of its role would remain, or two meta voters.
 func (c *Catalog) DrainNode(ctx context.Context, name string) (assignmentCount int, err error) {
@@ -183,10 +183,18 @@ func FormatDrainKey(name string) string {
 	return drainPrefix + name
 }
 
-// IsDraining reads a node's drain mark linearizably, for a meta node that has no Store yet.
-func IsDraining(ctx context.Context, client *clientv3.Client, name string) (bool, error) {
-	response, err := client.Get(ctx, FormatDrainKey(name))
-	return err == nil && response.Count > 0, err
+// newDrainRelease returns an operation that deletes the drain mark of name if it belongs to a removed node with another directoryID.
+// A new machine can thus take the name, whereas a removed one that restarts by mistake receives nothing.
+func newDrainRelease(name, directoryID string) clientv3.Op {
+	mark := clientv3.Value(FormatDrainKey(name))
+	isOfAnotherDirectory := []clientv3.Cmp{clientv3.Compare(mark, "!=", ""), clientv3.Compare(mark, "!=", directoryID)}
+	return clientv3.OpTxn(isOfAnotherDirectory, []clientv3.Op{clientv3.OpDelete(FormatDrainKey(name))}, nil)
+}
+
+// ClaimNodeName is newDrainRelease for a meta node that has no Store yet. It reports whether the name is still drained.
+func ClaimNodeName(ctx context.Context, client *clientv3.Client, name, directoryID string) (isDrained bool, _ error) {
+	response, err := client.Txn(ctx).Then(newDrainRelease(name, directoryID), clientv3.OpGet(FormatDrainKey(name))).Commit()
+	return err == nil && response.Responses[1].GetResponseRange().Count > 0, err
 }
 
 func newNodeNotFoundError(name string) error {

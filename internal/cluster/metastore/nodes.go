@@ -154,6 +154,7 @@ func (r *Registration) putNode(ctx context.Context, node *metapb.Node, lease cli
 	response, err := r.etcd.commitTransaction(ctx, transaction{
 		conditions: append(takeover.conditions, requireCluster(seen.clusterID, feature.Latest+1)...),
 		onSuccess: append(takeover.writes,
+			newDrainRelease(node.Name, node.DirectoryId),
 			clientv3.OpPut(nodePrefix+node.Name, string(record)),
 			clientv3.OpPut(livenessPrefix+node.Name, "", clientv3.WithLease(lease)),
 		),

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
@@ -15,11 +14,8 @@ const (
 	directoryIDBytes    = 6
 )
 
-// loadDirectoryID sets the directoryID of a gateway or log node. An ID that cannot be read or stored at worst makes an ended process count as running.
+// loadDirectoryID sets DirectoryID. An ID that cannot be read or stored at worst makes an ended process count as running, or ends a completed drain.
 func (r *Runtime) loadDirectoryID() error {
-	if r.Role != metapb.RoleGateway && r.Role != metapb.RoleLog {
-		return nil
-	}
 	path := filepath.Join(r.DataDirectory, directoryIDFileName)
 	id, err := os.ReadFile(path)
 	if err != nil || len(id) != directoryIDBytes {
@@ -29,6 +25,6 @@ func (r *Runtime) loadDirectoryID() error {
 			r.Logger.Warn("cannot store the directory ID", "error", err)
 		}
 	}
-	r.directoryID = hex.EncodeToString(id)
+	r.DirectoryID = hex.EncodeToString(id)
 	return nil
 }

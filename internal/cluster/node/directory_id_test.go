@@ -17,7 +17,7 @@ func TestGatewayStartsIfItCannotStoreItsDirectoryID(t *testing.T) {
 	runtime, err := Open(Config{Name: "gateway-0", Role: metapb.RoleGateway, DataDirectory: directory})
 	require.NoError(t, err)
 	defer runtime.Close()
-	require.NotEmpty(t, runtime.directoryID)
+	require.NotEmpty(t, runtime.DirectoryID)
 }
 
 func TestLogNodeKeepsItsDirectoryID(t *testing.T) {
@@ -26,7 +26,7 @@ func TestLogNodeKeepsItsDirectoryID(t *testing.T) {
 		runtime, err := Open(config)
 		require.NoError(t, err)
 		defer runtime.Close()
-		return runtime.directoryID
+		return runtime.DirectoryID
 	}
 	id := readID()
 	require.NotEmpty(t, id)

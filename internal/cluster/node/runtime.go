@@ -68,8 +68,9 @@ type Runtime struct {
 	RequestRestart func(reason error)
 	// Registration is set by Serve.
 	Registration *metastore.Registration
+	// DirectoryID identifies DataDirectory.
+	DirectoryID string
 
-	directoryID string
 	dialOptions []grpc.DialOption
 	ready       atomic.Bool
 	cleanups    []func()
@@ -217,7 +218,7 @@ func (r *Runtime) ServeUnready() error {
 	r.Registration = r.Meta.RegisterNode(registration, &metapb.Node{
 		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone, Capacity: uint32(r.Capacity),
 		AddressGeneration: r.AddressGeneration, MemoryLimitBytes: int64(r.MemoryLimit), FeatureVersion: uint32(feature.Latest),
-		Version: buildinfo.GetVersion(), LogReplicaCount: uint32(r.LogReplicaCount), DirectoryId: r.directoryID,
+		Version: buildinfo.GetVersion(), LogReplicaCount: uint32(r.LogReplicaCount), DirectoryId: r.DirectoryID,
 	})
 	r.delayReadinessUntilResolved(registration)
 	r.Logger.Info("serving", "role", r.Role, "address", r.AdvertiseAddress, "admin_address", r.AdminAddress, "memory_limit", r.MemoryLimit)

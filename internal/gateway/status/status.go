@@ -51,6 +51,8 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 		response.Nodes = append(response.Nodes, report.NodeStatus)
 		if report.State != nodeStateDrained {
 			observations.Nodes = append(observations.Nodes, report.buildObservation(state))
+		} else if state.RemovedNodes[report.Name] && state.LiveNodes[report.Name] {
+			observations.RestartedDrainedNodes = append(observations.RestartedDrainedNodes, report.Name)
 		} else if state.Nodes[report.Name].Role == metapb.RoleGateway && state.MayServeStaleCatalog(report.Name) &&
 			(state.GetSuccessor(report.Name) != nil || observations.AreAliasSwitchesBlocked) {
 			observations.UnstoppedGateways = append(observations.UnstoppedGateways, report.Name)

@@ -26,7 +26,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		return fmt.Errorf("--etcd-peer-address: %w", err)
 	}
 	member, err := membership.Start(ctx, membership.Config{
-		Etcd: etcdConfig, Endpoints: runtime.MetaEndpoints, TrustsDisk: bool(config.TrustsDisk), RequestRestart: runtime.RequestRestart,
+		Etcd: etcdConfig, DirectoryID: runtime.DirectoryID, Endpoints: runtime.MetaEndpoints, TrustsDisk: bool(config.TrustsDisk), RequestRestart: runtime.RequestRestart,
 		Logger: runtime.Logger, DialOptions: runtime.Security.GetDialOptions(),
 	})
 	if err != nil {

@@ -154,7 +154,7 @@ func (m *Member) checkNameIsAvailable(ctx context.Context, cluster *quorum) erro
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	name := m.config.Etcd.Name
-	if draining, err := metastore.IsDraining(ctx, cluster.client, name); err != nil {
+	if draining, err := metastore.ClaimNodeName(ctx, cluster.client, name, m.config.DirectoryID); err != nil {
 		return err
 	} else if draining {
 		return m.newDrainedError()

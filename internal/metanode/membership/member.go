@@ -43,6 +43,8 @@ var (
 // Config configures a Member.
 type Config struct {
 	Etcd etcdserver.Config
+	// DirectoryID is that of metapb.Node.
+	DirectoryID string
 	// Endpoints are the etcd client addresses of the meta nodes. They may include this node's.
 	Endpoints []string
 	// TrustsDisk is node.DiskTrust.

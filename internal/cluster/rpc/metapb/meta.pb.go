@@ -213,7 +213,7 @@ type Node struct {
 	MetaEndpoints []string `protobuf:"bytes,22,rep,name=meta_endpoints,json=metaEndpoints,proto3" json:"meta_endpoints,omitempty"`
 	// A meta node's --log-replicas.
 	LogReplicaCount uint32 `protobuf:"varint,23,opt,name=log_replica_count,json=logReplicaCount,proto3" json:"log_replica_count,omitempty"`
-	// Identifies the data directory of a gateway or log node, which only one process can lock.
+	// Identifies the node's data directory, which only one process can lock.
 	DirectoryId   string `protobuf:"bytes,24,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
