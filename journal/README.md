@@ -30,6 +30,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [log-heads-and-idle-groups](log-heads-and-idle-groups.md) | Confirmed heads without leases, and idle groups | Current |
 | [log-failover](log-failover.md) | Failure detection and fast elections | Current |
 | [log-disk-loss](log-disk-loss.md) | Empty and old disks, and lost quorums | Current |
+| [two-intact-zones](two-intact-zones.md) | Which waits for a lost zone are necessary, and how they end | Current |
 | [recovery](recovery.md) | Three gaps in `veclog recover` | Current |
 | [recover-checkpoint-entry](recover-checkpoint-entry.md) | Telling whether a log continues the flushed rows | Current |
 | [log-retry-table](log-retry-table.md) | Deduplication of retried writes | Current |

@@ -288,7 +288,7 @@ The [journal](../README.md) has the design decisions.
 | [meta-election-without-longest-log](meta-election-without-longest-log.md) | Meta nodes elected a leader without a committed entry | Fixed |
 | [meta-only-voter-copy](meta-only-voter-copy.md) | A disk of an only meta voter split the metadata | Fixed |
 | [meta-five-restart-waits](meta-five-restart-waits.md) | One of five meta nodes waited for two dead peers | Fixed |
-| [log-unavoidable-waits](log-unavoidable-waits.md) | Two intact log replicas wait where d25c06e served | Open |
+| [log-unavoidable-waits](log-unavoidable-waits.md) | Two intact log replicas wait where d25c06e served | Documented |
 | [query-link-overload](query-link-overload.md) | Goodput falls in an overload of the query nodes' links | Open |
 | [former-target-fence](former-target-fence.md) | An abandoned write could commit after its alias was switched back | Fixed |
 | [client-close-single-attempt](client-close-single-attempt.md) | A client's close made one attempt | Fixed |
@@ -312,10 +312,10 @@ The [journal](../README.md) has the design decisions.
 | [time-value-forms](time-value-forms.md) | Equal times of day and durations were stored as different values | Fixed |
 | [import-int96-rewrite](import-int96-rewrite.md) | The conversion command of import changed remote INT96 times | Fixed |
 | [import-spark-stream](import-spark-stream.md) | Import read the uncommitted files of a Spark stream | Fixed |
-| [meta-join-beside-stale-member](meta-join-beside-stale-member.md) | A meta node cannot join beside a member that applies nothing | Open |
+| [meta-join-beside-stale-member](meta-join-beside-stale-member.md) | A meta node cannot join beside a member that applies nothing | Fixed |
 | [log-test-partial-exclusion](log-test-partial-exclusion.md) | A test killed a log node before its exclusion covered the group | Fixed |
 | [log-revocation-on-slow-disk](log-revocation-on-slow-disk.md) | A slow disk never confirmed a revocation | Fixed |
-| [log-readmission-after-drain](log-readmission-after-drain.md) | A readmission waits for a drained node | Open |
+| [log-readmission-after-drain](log-readmission-after-drain.md) | A readmission waits for a drained node | Documented |
 | [log-election-beside-slow-disk](log-election-beside-slow-disk.md) | A group that needed a slow disk deposed each new leader | Fixed |
 | [recall-outliers-and-dense-cluster](recall-outliers-and-dense-cluster.md) | Recall beside a dense cluster, and of a few long rows under `dot` | Fixed |
 | [test-pause-before-stop](test-pause-before-stop.md) | A test sent a write to a gateway that had not yet stopped | Fixed |

@@ -16,3 +16,5 @@
 With that entry's stricter verification, the change passes all our scripts. It stays undone, because two such arguments were wrong and we have no proof for a third: a removed voter's report does not show that its membership is outdated.
 
 **Test.** `TestReadmissionDoesNotWaitForADrainedNode` is expected to fail, and does in all 100 seeds.
+
+**Later.** The wait is now a [stated limit](../two-intact-zones.md#the-waits-that-remain). Its test is `TestNodeThatMissedADrainWaitsForTheMetaNodes`, which requires the wait and its end.

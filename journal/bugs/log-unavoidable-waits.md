@@ -28,3 +28,7 @@ Superseded: [no node serves below feature version 4](../feature-version-4-minimu
 This release served there at first, and [lost the write](log-upgrade-absent-witness.md). That entry also rejects the three other sources of evidence. Only the stopped process could have left any, and it runs the earlier release.
 
 **Test.** `TestUpgradedNodeCompletesAQuorumBesideADeadOne` is expected to fail, and does in all 100 seeds. `TestGroupWaitsForAnAbsentWitnessDuringAnUpgrade` is the history that it cannot be distinguished from.
+
+## Later
+
+The first wait is now a [stated limit](../two-intact-zones.md#the-waits-that-remain). Its test is `TestReturnedNodeWithoutAWitnessWaitsForTheMetaNodes`, which requires the wait and its end.

@@ -44,3 +44,5 @@ A starting A waits for that within its first call, so C may stop as soon as A is
 
 **Cost.** If A was paused or partitioned for over 1 s, and C fails before or within about 0.5 s after A's return, A and B have no quorum until C answers or `--lost-meta-endpoints` names it. `TestReturnedMetaNodeCompletesAQuorumBesideALaterFailure` expects that to fail. A restarted A already waited in the same way. A node that crashes just after a peer's disk began to hang waits [until that has lasted 15 s](meta-restart-beside-hung-disk.md).
 `--lost-meta-endpoints` applies to every start that has it, also for a later node at that endpoint, so the runbook says to remove it. With fsyncs of 300 ms on all three nodes, 19 serial flush calls finished in 30 s, against 23 with d25c06e (one run). At 600 ms both lose leases in some runs.
+
+**Later.** [A lease](../two-intact-zones.md) has replaced the permanent record of a silent peer, which ends the first of these costs for 10 minutes.

@@ -4,6 +4,8 @@
 
 **Cause.** A joining etcd member reads the member list from the first peer URL, in sorted order, that answers. A member with a hung disk, or without links to its peers, answers with a list that lacks the new one.
 
-**Open.** We read etcd's source and built no fix. It offers no way to choose that peer, and refuses an initial cluster that omits one. Draining or stopping the faulty node ends it.
+**Wrong guess.** We first left this open, because etcd offers no way to choose that peer, and refuses an initial cluster that omits one.
 
-**Test.** `TestMetaNodeJoinsBesideAMemberThatAppliesNothing` is expected to fail.
+**Fix.** The peer's side is ours. A member now answers the request for its list only after a linearizable read, and otherwise fails it within 3 s, on which etcd asks the next peer. A stale member of 362a797c still causes the exit.
+
+**Test.** `TestMemberJoinsBesideOneThatAppliesNothing` fails without the fix. It has a real member that receives no Raft message, and replaces a test whose mock returned the stale list itself.

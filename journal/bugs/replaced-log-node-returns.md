@@ -50,6 +50,8 @@ A start now asks the successor whatever its lease, for one more metadata read. `
 That test also found a cost of staying idle. If the later process was the mistake, or had only lacked its volume and still ran, the node with the right disk stays idle after that one stops, until an operator restarts it. d25c06e resumed. Writes continue on two replicas.
 `TestIdleProcessResumesAfterAMistakenSuccessorHasStopped` is expected to fail. Resuming at the end of the lease is the failed attempt above; a fix must distinguish a mistaken successor from one that restarts, and we tried none.
 
+That wait is now a [stated limit](../two-intact-zones.md#the-waits-that-remain), with the test `TestIdleProcessResumesOnceItsMarkIsDeleted`.
+
 ## A restart of all machines
 
 Four suspects from reading the code were reproduced with real nodes in one process, or for the counter with the real disk check. Each test failed before its fix.
