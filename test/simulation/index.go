@@ -27,7 +27,7 @@ type nodeIndex struct {
 }
 
 func (c *cluster) newNodeIndex(source *replica.Replica) *nodeIndex {
-	return &nodeIndex{cluster: c, replica: source, lists: newShardLists(false), encoder: getIndexData().codebook.NewEncoder()}
+	return &nodeIndex{cluster: c, replica: source, lists: newShardLists(), encoder: getIndexData().codebook.NewEncoder()}
 }
 
 // close leaves the lists to a held search.

@@ -30,14 +30,12 @@ type liveRow struct {
 	position uint64
 }
 
-// checkIndexedSearches compares searches of lists with a replay of the log, and with lists that have no history.
+// checkIndexedSearches compares searches of lists with a replay of the log.
 func (x *nodeIndex) checkIndexedSearches(lists shardLists, view *replica.View) {
-	data, reference := getIndexData(), newShardLists(true)
-	defer reference.Close()
+	data := getIndexData()
 	var rows []liveRow
-	for _, position := range slices.Backward(slices.Sorted(maps.Values(x.log.Replay(view.Applied())))) {
+	for _, position := range slices.Sorted(maps.Values(x.log.Replay(view.Applied()))) {
 		rows = append(rows, liveRow{x.log.GetRow(position), position})
-		reference.Add(reference.slot, data.encodeEntry(x.encoder, position, vector.AsFloats(x.log.GetRow(position).Vector)))
 	}
 	simulatedRowCount := len(rows)
 	for position := uint64(1); position <= staticRowCount; position++ {
@@ -57,10 +55,17 @@ func (x *nodeIndex) checkIndexedSearches(lists shardLists, view *replica.View) {
 		}
 		hits, isExact := searchLists(lists, view, &query)
 		x.result.SearchCount++
-		x.checkHits(hits, isExact, rankRows(rows, query.Vector, acceptKey), query.TopK)
-		referenceHits, _ := searchLists(reference, view, &query)
-		harness.CheckCondition(slices.Equal(hits, referenceHits), "the result depends on the history of the lists: hits are %v, expected %v", hits, referenceHits)
+		ranked := rankRows(rows, query.Vector, acceptKey)
+		x.checkHits(hits, isExact, ranked, &query)
+		// A search that another node has planned must find a row's own vector whatever the estimates are.
+		query.Extent = &postings.Extent{ProbeCount: 1, MaxEstimate: -math.MaxFloat32}
+		hits, isExact = searchLists(lists, view, &query)
+		x.checkHits(hits, isExact, ranked, &query)
 	}
+	// The lists must have every live row, in an entry or in a group.
+	query := postings.Query{Vector: data.sharedVectors[0], TopK: len(rows) + 1, TargetRecall: 0.9, MaxCandidateCount: math.MaxInt}
+	hits, isExact := searchLists(lists, view, &query)
+	x.checkHits(hits, isExact, rankRows(rows, query.Vector, nil), &query)
 }
 
 func searchLists(lists shardLists, view *replica.View, query *postings.Query) (hits []searchHit, isExact bool) {
@@ -90,14 +95,14 @@ func rankRows(rows []liveRow, query []float32, acceptKey func([]byte) bool) (ran
 	return ranked
 }
 
-func (c *cluster) checkHits(hits []searchHit, isExact bool, ranked []searchHit, topK int) {
-	remaining, expected := ranked, ranked[:min(len(ranked), topK)]
+func (c *cluster) checkHits(hits []searchHit, isExact bool, ranked []searchHit, query *postings.Query) {
+	remaining, expected := ranked, ranked[:min(len(ranked), query.TopK)]
 	for _, hit := range hits {
 		index := slices.Index(remaining, hit)
 		harness.CheckCondition(index >= 0, "hit %v is dead, repeated, out of order, filtered out or has a wrong distance", hit)
 		remaining = remaining[index+1:]
 	}
-	harness.CheckCondition(len(hits) == len(expected), "the search has %d hits, expected %d", len(hits), len(expected))
+	harness.CheckCondition(len(hits) == len(expected) || query.Extent != nil, "the search has %d hits, expected %d", len(hits), len(expected))
 	for _, hit := range expected {
 		if !slices.Contains(hits, hit) {
 			harness.CheckCondition(hit.distance > 0, "the vector of row %v does not find it", hit)

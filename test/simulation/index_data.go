@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	listCount = 24
+	listCount = 48
 	// The static rows make searches approximate, and give each shared vector more copies than a search rescores at first.
-	staticRowCount    = 240
+	staticRowCount    = 400
 	staticShardIndex  = 1
 	sharedVectorCount = 3
 )
@@ -93,12 +93,10 @@ type shardLists struct {
 }
 
 // newShardLists returns lists that hold only the static rows.
-func newShardLists(isStaticSlotFirst bool) shardLists {
+func newShardLists() shardLists {
 	data := getIndexData()
 	l := shardLists{Lists: postings.New(data.codebook)}
-	if l.slot, l.staticSlot = l.allocateSlot(), l.allocateSlot(); isStaticSlotFirst {
-		l.slot, l.staticSlot = l.staticSlot, l.slot
-	}
+	l.slot, l.staticSlot = l.allocateSlot(), l.allocateSlot()
 	for _, entry := range data.staticEntries {
 		l.Add(l.staticSlot, entry)
 	}
@@ -108,6 +106,11 @@ func newShardLists(isStaticSlotFirst bool) shardLists {
 func (l shardLists) allocateSlot() postings.Slot {
 	slot, err := l.AllocateSlot()
 	harness.CheckNoError(err)
+	for list := range uint32(getIndexData().codebook.ListCount()) {
+		for _, row := range l.AppendRows(nil, list) {
+			harness.CheckCondition(row.Slot != slot, "the new slot %d has the row at position %d", slot, row.Position)
+		}
+	}
 	return slot
 }
 

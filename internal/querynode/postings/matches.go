@@ -204,13 +204,13 @@ func (f *matchFinder) mergeNewMatches() {
 	// Usually they ascend already, and this loop is cheaper than a sort that finds that out.
 	for index := 1; index < len(f.newMatches); index++ {
 		if f.newMatches[index-1].estimate >= f.newMatches[index].estimate {
-			slices.SortFunc(f.newMatches, func(left, right match) int { return f.compareMatches(&left, &right) })
+			slices.SortFunc(f.newMatches, func(left, right match) int { return compareMatches(&left, &right) })
 			break
 		}
 	}
 	oldCount, newCount := len(f.matches), len(f.newMatches)
 	for f.matches = append(f.matches, f.newMatches...); newCount > 0 && oldCount > 0; {
-		if last := oldCount + newCount - 1; f.compareMatches(&f.matches[oldCount-1], &f.newMatches[newCount-1]) > 0 {
+		if last := oldCount + newCount - 1; compareMatches(&f.matches[oldCount-1], &f.newMatches[newCount-1]) > 0 {
 			f.matches[last], oldCount = f.matches[oldCount-1], oldCount-1
 		} else {
 			f.matches[last], newCount = f.newMatches[newCount-1], newCount-1
@@ -221,16 +221,11 @@ func (f *matchFinder) mergeNewMatches() {
 	f.newMatches = f.newMatches[:0]
 }
 
-// getOrder breaks ties by shard and position, because slots differ between loads.
-func (f *matchFinder) getOrder(row reference) uint64 {
-	return uint64(f.views[row.getSlot()].ShardIndex)<<positionBits | row.getPosition()
-}
-
-func (f *matchFinder) compareMatches(left, right *match) int {
+func compareMatches(left, right *match) int {
 	if left.estimate != right.estimate {
 		return cmp.Compare(left.estimate, right.estimate)
 	}
-	return cmp.Compare(f.getOrder(left.reference), f.getOrder(right.reference))
+	return cmp.Compare(left.reference, right.reference)
 }
 
 // appendIdenticalCodeMatches appends the matches that have the entry of the query itself.
