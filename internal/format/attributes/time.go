@@ -16,7 +16,7 @@ func FormatTime(instant time.Time) (string, error) {
 // ParseTime parses an ISO 8601 date, optionally with a time and a UTC offset, without allocating. A date is
 // its midnight, and a time without an offset is UTC. The standard library needs one layout per form.
 func ParseTime(text []byte) (instant time.Time, isTime bool) {
-	if len(text) < len("20060102") || !isDigit(text[0]) {
+	if !MayBeTime(text) {
 		return time.Time{}, false
 	}
 	scanner := timeScanner{remaining: text}
@@ -27,6 +27,9 @@ func ParseTime(text []byte) (instant time.Time, isTime bool) {
 	}
 	return instant, !scanner.hasFailed && len(scanner.remaining) == 0
 }
+
+// MayBeTime is false for most texts that ParseTime rejects, and is cheap enough to be inlined.
+func MayBeTime(text []byte) bool { return len(text) >= len("20060102") && isDigit(text[0]) }
 
 // ParseTime returns the instant of a string that holds a time.
 func (v Value) ParseTime() (instant time.Time, isTime bool) {

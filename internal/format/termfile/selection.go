@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// MaxTestedRowCount is the limit on the rows of one TestRows.
+	MaxTestedRowCount = 64
 	// A selection of more than maxListedTermCount terms uses the ordinals, if the file has them.
 	maxListedTermCount = 4
 	// Collecting one row from the postings of a range takes about as long as reading ordinalsPerPosting ordinals.
@@ -19,8 +21,10 @@ type Selection struct {
 	file   *File
 	bounds []string
 	count  int
-	// ordinalBounds has the start and the end of each range of selected ordinals.
-	ordinalBounds []uint32
+	// values has width 0, or has a value for each row that decides whether it is selected: a bitmap or the ordinals.
+	// valueBounds has the start and the end of each range of selected values.
+	values      packedArray
+	valueBounds []uint32
 	// The selection is the union of lists and of rows, which ascend. If isWide is set there are no lists, and rows is collected on demand.
 	lists  []postingList
 	rows   []uint32
@@ -33,7 +37,7 @@ type Selection struct {
 // Select overwrites s with the terms in [bounds[0], bounds[1]), [bounds[2], bounds[3]) and so on. bounds ascend.
 // It reads only the dictionary, and in a file with ordinals only the two ends of a range.
 func (f *File) Select(s *Selection, bounds []string, scratch *Scratch) {
-	*s = Selection{file: f, bounds: bounds, ordinalBounds: s.ordinalBounds[:0], lists: s.lists[:0], rows: s.rows[:0]}
+	*s = Selection{file: f, bounds: bounds, valueBounds: s.valueBounds[:0], lists: s.lists[:0], rows: s.rows[:0]}
 	listedTermCount := 0
 	f.visitRanges(bounds, &scratch.cursor, func(c *Cursor, end string) {
 		firstOrdinal, earlierPostingCount := c.ordinal, c.earlierPostingCount
@@ -48,10 +52,10 @@ func (f *File) Select(s *Selection, bounds []string, scratch *Scratch) {
 		}
 		c.seekTerm(end)
 		s.count += int(c.earlierPostingCount - earlierPostingCount)
-		if last := len(s.ordinalBounds) - 1; last > 0 && s.ordinalBounds[last] == firstOrdinal {
-			s.ordinalBounds[last] = c.ordinal
+		if last := len(s.valueBounds) - 1; last > 0 && s.valueBounds[last] == firstOrdinal {
+			s.valueBounds[last] = c.ordinal
 		} else {
-			s.ordinalBounds = append(s.ordinalBounds, firstOrdinal, c.ordinal)
+			s.valueBounds = append(s.valueBounds, firstOrdinal, c.ordinal)
 		}
 	})
 	if listedTermCount > 1 {
@@ -59,6 +63,11 @@ func (f *File) Select(s *Selection, bounds []string, scratch *Scratch) {
 		s.rows = slices.Compact(s.rows)
 	}
 	s.count = max(min(s.count, int(f.footer.RowCount)), 0)
+	if len(s.lists) == 1 && len(s.rows) == 0 && s.lists[0].isBitmap() {
+		s.values, s.valueBounds = newPackedArray(s.lists[0].getFirstWordIndex(), 1), append(s.valueBounds[:0], 1, 2)
+	} else if s.count > 0 {
+		s.values = f.ordinals
+	}
 }
 
 func (f *File) hasOrdinals() bool { return f.ordinals.width != 0 }
@@ -87,7 +96,7 @@ func (s *Selection) isBitmap() bool {
 	return len(s.lists) == 1 && len(s.rows) == 0 && s.lists[0].isBitmap()
 }
 
-// CountDecodedLists returns the number of lists of which Contains decodes a partition. Its other reads are single words.
+// CountDecodedLists returns the number of lists of which a test decodes a partition. Its other reads are single words.
 func (s *Selection) CountDecodedLists() (count int) {
 	for _, list := range s.lists {
 		count += int(convertBool(!list.isBitmap() && !s.file.hasOrdinals()))
@@ -95,31 +104,59 @@ func (s *Selection) CountDecodedLists() (count int) {
 	return count
 }
 
-func (s *Selection) containsOrdinal(ordinal uint32) bool {
-	bounds := s.ordinalBounds
-	if len(bounds) == 2 {
-		return ordinal-bounds[0] < bounds[1]-bounds[0]
+func (s *Selection) containsValue(value uint32) bool {
+	if bounds := s.valueBounds; len(bounds) == 2 {
+		return value-bounds[0] < bounds[1]-bounds[0]
 	}
-	// The search has no branch that depends on ordinal.
-	first := 0
-	for count := len(bounds); count > 1; count -= count / 2 {
-		first += count / 2 * int(convertBool(bounds[first+count/2] <= ordinal))
-	}
-	return (first+int(convertBool(bounds[first] <= ordinal)))%2 == 1
+	return isInRanges(s.valueBounds, value)
 }
 
-// Contains reports whether row is selected.
-func (s *Selection) Contains(row uint32) bool {
-	switch f := s.file; {
-	case s.count == 0:
-		return false
-	case s.isBitmap():
-		bit, mismatch := readBit(f.words, s.lists[0].getFirstWordIndex(), row)
-		f.checkMismatch(mismatch)
-		return bit != 0
-	case f.hasOrdinals():
-		return s.containsOrdinal(uint32(f.readValue(&f.ordinals, row)))
+// isInRanges has no branch that depends on value.
+func isInRanges(bounds []uint32, value uint32) bool {
+	first := 0
+	for count := len(bounds); count > 1; count -= count / 2 {
+		first += count / 2 * int(convertBool(bounds[first+count/2] <= value))
 	}
+	return (first+int(convertBool(bounds[first] <= value)))%2 == 1
+}
+
+// locateWord returns the index of the word of s.values that has row, and the value's lowest bit.
+func (s *Selection) locateWord(row uint32) (wordIndex int, shift uint32) {
+	wordOffset, shift := s.values.locateValue(row)
+	return s.values.firstWordIndex + int(wordOffset), shift
+}
+
+// TestRows returns a word whose bit i is set if selections[i] selects rows[i]. There are at most MaxTestedRowCount rows.
+// It loads all of their words in a short loop, so that the cache misses overlap.
+func TestRows(selections []*Selection, rows []uint32) (selected uint64) {
+	var addresses [MaxTestedRowCount]*uint64
+	var words [MaxTestedRowCount]uint64
+	for index, row := range rows {
+		wordIndex, _ := selections[index].locateWord(row)
+		addresses[index] = &selections[index].file.words[wordIndex]
+	}
+	for index := range rows {
+		words[index] = *addresses[index]
+	}
+	for index, row := range rows {
+		var isSelected bool
+		if s := selections[index]; s.values.width == 0 {
+			isSelected = s.containsListedRow(row)
+		} else {
+			wordIndex, shift := s.locateWord(row)
+			isSelected = s.containsValue(s.decodeValue(words[index], wordIndex, shift))
+		}
+		selected |= uint64(convertBool(isSelected)) << (uint(index) % MaxTestedRowCount)
+	}
+	return selected
+}
+
+func (s *Selection) decodeValue(word uint64, wordIndex int, shift uint32) uint32 {
+	s.file.checkMismatch((computeCheck(word&wordDataMask, wordIndex) ^ word) >> wordDataBitCount)
+	return uint32(word >> (shift % 64) & s.values.getValueMask())
+}
+
+func (s *Selection) containsListedRow(row uint32) bool {
 	for _, list := range s.lists {
 		if s.file.containsListRow(list, row) {
 			return true
@@ -131,9 +168,18 @@ func (s *Selection) Contains(row uint32) bool {
 
 // MarkRows sets marks[i] to 1 if rows[i] is selected, and leaves it otherwise. rows ascend.
 func (s *Selection) MarkRows(rows []uint32, marks []uint8, scratch *Scratch) {
-	if s.file.hasOrdinals() && s.count > 0 && !s.isBitmap() {
-		for index, row := range rows {
-			marks[index] |= convertBool(s.containsOrdinal(uint32(s.file.readValue(&s.file.ordinals, row))))
+	if s.values.width != 0 {
+		var words [MaxTestedRowCount]uint64
+		for group := range slices.Chunk(rows, len(words)) {
+			for index, row := range group {
+				wordIndex, _ := s.locateWord(row)
+				words[index] = s.file.words[wordIndex]
+			}
+			for index, row := range group {
+				wordIndex, shift := s.locateWord(row)
+				marks[index] |= convertBool(s.containsValue(s.decodeValue(words[index], wordIndex, shift)))
+			}
+			marks = marks[len(group):]
 		}
 		return
 	}
@@ -191,7 +237,7 @@ func (s *Selection) appendScannedRows(rows []uint32, start, end uint32) []uint32
 		output, count := rows[:cap(rows)], len(rows)
 		for range ordinals.valuesPerWord {
 			output[count] = row
-			count += int(convertBool(s.containsOrdinal(uint32(data & ordinals.getValueMask()))))
+			count += int(convertBool(s.containsValue(uint32(data & ordinals.getValueMask()))))
 			row, data = row+1, data>>(ordinals.width%64)
 		}
 		rows = output[:count]

@@ -3,7 +3,6 @@ package termindex
 import (
 	"cmp"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -179,11 +178,4 @@ func (b *build) readRows(w *worker, table *termTable, gap Range, maxByteCount in
 		return end, 1, err
 	}
 	return end, view.Applied(), err
-}
-
-// truncateRows removes the later rows of a table that is not searched, including one that was partly added.
-func (t *termTable) truncateRows(rowCount int) {
-	t.rowIDs, t.termIDEnds = t.rowIDs[:rowCount], t.termIDEnds[:rowCount+1]
-	t.termIDs = slices.Clip(t.termIDs[:t.termIDEnds[rowCount]])
-	clear(t.lastLinks)
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxMemtableByteCount ends a memtable of long values or lists early. minMemtableByteCount applies while memory is short.
-	maxMemtableByteCount, minMemtableByteCount = 8 << 20, 64 << 10
+	maxMemtableByteCount, minMemtableByteCount = 20 << 20, 64 << 10
 	// rowsPerLock bounds the time for which a large record delays a lookup.
 	rowsPerLock = 32
 )

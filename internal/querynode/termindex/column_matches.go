@@ -212,28 +212,35 @@ func (m *columnMatches) filterRows(rows []RowID, scratch *scratch) []RowID {
 	return kept
 }
 
-// testRows locates all rows before it reads a file, so that the CPU overlaps the cache misses of those reads.
 func (m *columnMatches) testRows(rows []RowID, candidates uint64) (selected uint64) {
+	// The first count elements describe the rows that are in files, and that no lookup has rejected.
 	var rowNumbers, segmentIndexes [maxTestedRowCount]uint32
-	var located uint64
+	var indexes [maxTestedRowCount]uint8
+	count := 0
 	for ; candidates != 0; candidates &= candidates - 1 {
 		index := bits.TrailingZeros64(candidates) % maxTestedRowCount
-		var isFound bool
-		if routeIndex := m.routes.findRoute(rows[index]); routeIndex >= 0 {
-			r := &m.routes.routes[routeIndex]
-			rowNumbers[index], isFound = m.findRowNumber(r, rows[index].GetPosition())
-			segmentIndexes[index], located = r.segmentIndex, located|uint64(convertBool(isFound))<<index
-		} else {
+		if routeIndex := m.routes.findRoute(rows[index]); routeIndex < 0 {
 			selected |= uint64(convertBool(m.containsRecentRow(rows[index]))) << index
+		} else if row, isFound := m.findRowNumber(&m.routes.routes[routeIndex], rows[index].GetPosition()); isFound {
+			rowNumbers[count], segmentIndexes[count], indexes[count] = row, m.routes.routes[routeIndex].segmentIndex, uint8(index)
+			count++
 		}
 	}
-	for lookupIndex := 0; located != 0 && lookupIndex < len(m.selections[0]); lookupIndex++ {
-		for remaining := located; remaining != 0; remaining &= remaining - 1 {
-			index := bits.TrailingZeros64(remaining) % maxTestedRowCount
-			located &^= uint64(convertBool(!m.selections[segmentIndexes[index]][lookupIndex].Contains(rowNumbers[index]))) << index
+	for lookupIndex := 0; count > 0 && lookupIndex < len(m.selections[0]); lookupIndex++ {
+		var selections [maxTestedRowCount]*termfile.Selection
+		for index, segmentIndex := range segmentIndexes[:count] {
+			selections[index] = m.selections[segmentIndex][lookupIndex]
+		}
+		kept := termfile.TestRows(selections[:count], rowNumbers[:count])
+		for count = 0; kept != 0; kept, count = kept&(kept-1), count+1 {
+			index := bits.TrailingZeros64(kept) % maxTestedRowCount
+			rowNumbers[count], segmentIndexes[count], indexes[count] = rowNumbers[index], segmentIndexes[index], indexes[index]
 		}
 	}
-	return selected | located
+	for _, index := range indexes[:count] {
+		selected |= 1 << (index % maxTestedRowCount)
+	}
+	return selected
 }
 
 func (m *columnMatches) containsRecentRow(row RowID) bool {

@@ -3,10 +3,12 @@ package termindex
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
 )
 
 const (
-	maxTestedRowCount = 64
+	maxTestedRowCount = termfile.MaxTestedRowCount
 	// A folded bitmap has at least foldedBitsPerRow bits for each selected row, so few other rows need a test in the files.
 	foldedBitsPerRow = 64
 )

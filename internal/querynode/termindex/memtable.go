@@ -60,7 +60,7 @@ type memtableMatches struct {
 	// lastLinks has the chains of each lookup, or nil for one that needs a scan.
 	lastLinks [][]link
 	// rowBits has a bit for each row, which selectRows sets if the row matches.
-	rowBits []uint64
+	rowBits []uint32
 }
 
 // startLookups copies what selectRows needs, so that no lookup delays the application of records for long.
@@ -89,7 +89,7 @@ func hasOnlySingleTerms(bounds []string) bool {
 // selectRows returns the number of matching rows, including discarded ones.
 func (m *memtableMatches) selectRows(lookups []*attributeindex.Selector) (count int) {
 	for index, lookup := range lookups {
-		rowBits := make([]uint64, (len(m.rowIDs)+rowsPerLink-1)/rowsPerLink)
+		rowBits := make([]uint32, (len(m.rowIDs)+rowsPerLink-1)/rowsPerLink)
 		if m.lastLinks[index] == nil {
 			m.scanRows(lookup, rowBits)
 		}
@@ -104,22 +104,22 @@ func (m *memtableMatches) selectRows(lookups []*attributeindex.Selector) (count 
 		m.rowBits = rowBits
 	}
 	for _, word := range m.rowBits {
-		count += bits.OnesCount64(word)
+		count += bits.OnesCount32(word)
 	}
 	return count
 }
 
-func (m *memtableMatches) scanRows(lookup *attributeindex.Selector, rowBits []uint64) {
+func (m *memtableMatches) scanRows(lookup *attributeindex.Selector, rowBits []uint32) {
 	isSelected := m.selectTerms(lookup)
 	if lookup.Column.IsSingleValued() {
 		for row, termID := range m.termIDs {
-			rowBits[uint(row)/rowsPerLink] |= uint64(isSelected[termID]) << (uint(row) % rowsPerLink)
+			rowBits[uint(row)/rowsPerLink] |= uint32(isSelected[termID]) << (uint(row) % rowsPerLink)
 		}
 		return
 	}
 	for row := range uint32(len(m.rowIDs)) {
 		for _, termID := range m.getTermIDs(row) {
-			rowBits[row/rowsPerLink] |= uint64(isSelected[termID]) << (row % rowsPerLink)
+			rowBits[row/rowsPerLink] |= uint32(isSelected[termID]) << (row % rowsPerLink)
 		}
 	}
 }
@@ -146,7 +146,7 @@ func (m *memtableMatches) selectTerms(lookup *attributeindex.Selector) []uint8 {
 func (m *memtableMatches) appendRows(rows []RowID) []RowID {
 	for wordIndex, word := range m.rowBits {
 		for ; word != 0; word &= word - 1 {
-			if row := uint32(wordIndex*rowsPerLink + bits.TrailingZeros64(word)); isRowValid(m.firstValidRows, row, m.rowIDs[row]) {
+			if row := uint32(wordIndex*rowsPerLink + bits.TrailingZeros32(word)); isRowValid(m.firstValidRows, row, m.rowIDs[row]) {
 				rows = append(rows, m.rowIDs[row])
 			}
 		}

@@ -110,6 +110,8 @@ type merge struct {
 	column *column
 	worker *worker
 	inputs []attachedSegment
+	// The row numbers of all inputs are concatenated in a row map. Those of inputs[i] start at firstIndexes[i].
+	firstIndexes []uint32
 	// runs holds the attached runs of the inputs, in ascending order.
 	runs        []inputRun
 	hasDeadRows bool
@@ -124,8 +126,9 @@ type inputRun struct {
 }
 
 func newMerge(c *column, w *worker, inputs []attachedSegment) *merge {
-	m := &merge{column: c, worker: w, inputs: inputs}
+	m := &merge{column: c, worker: w, inputs: inputs, firstIndexes: []uint32{0}}
 	for inputIndex, input := range inputs {
+		m.firstIndexes = append(m.firstIndexes, m.firstIndexes[inputIndex]+input.GetRowCount())
 		for runs, index := input.GetRuns(), 0; index < len(runs); index++ {
 			if input.states[index].End > runs[index].Start {
 				m.runs = append(m.runs, inputRun{Run: &runs[index], runState: input.states[index], inputIndex: inputIndex})
@@ -192,11 +195,11 @@ func (m *merge) replaceInputs(generations []uint64, auditTime time.Time) error {
 	var minApplied []uint64
 	content.write = func(output *termfile.Writer) error {
 		return guardReads(m.iterateSegments, func() (err error) {
-			var rowMaps [][]uint32
-			if rowMaps, minApplied, err = m.writeRuns(output); err != nil {
+			var rowMap []uint32
+			if rowMap, minApplied, err = m.writeRuns(output); err != nil {
 				return err
 			}
-			return m.writeTerms(output, rowMaps)
+			return m.writeTerms(output, rowMap)
 		})
 	}
 	merged, err := c.collection.createSegment(m.worker, content)
@@ -210,11 +213,9 @@ func (m *merge) replaceInputs(generations []uint64, auditTime time.Time) error {
 	return nil
 }
 
-// writeRuns joins adjacent runs. rowMaps has the output's row number for each row of each input, or droppedRow.
-func (m *merge) writeRuns(output *termfile.Writer) (rowMaps [][]uint32, minApplied []uint64, _ error) {
-	for _, input := range m.inputs {
-		rowMaps = append(rowMaps, slices.Repeat([]uint32{droppedRow}, int(input.GetRowCount())))
-	}
+// writeRuns joins adjacent runs. rowMap has the output's row number for each row of each input, or droppedRow.
+func (m *merge) writeRuns(output *termfile.Writer) (rowMap []uint32, minApplied []uint64, _ error) {
+	rowMap = slices.Repeat([]uint32{droppedRow}, int(m.firstIndexes[len(m.inputs)]))
 	var positions []uint64
 	var rowNumbers []uint32
 	for runs := m.runs; len(runs) > 0; {
@@ -236,13 +237,13 @@ func (m *merge) writeRuns(output *termfile.Writer) (rowMaps [][]uint32, minAppli
 		remaining := rowNumbers
 		for _, run := range runs[:count] {
 			for index, row := range run.liveRows {
-				rowMaps[run.inputIndex][row] = remaining[index]
+				rowMap[m.firstIndexes[run.inputIndex]+row] = remaining[index]
 			}
 			remaining = remaining[len(run.liveRows):]
 		}
 		runs = runs[count:]
 	}
-	return rowMaps, minApplied, nil
+	return rowMap, minApplied, nil
 }
 
 // checkInputs precedes each use of the inputs' content by the writer, which does not accept arbitrary values.
@@ -256,16 +257,16 @@ func (m *merge) checkInputs() error {
 }
 
 // writeTerms merges the dictionaries. There are few inputs, so it finds the lowest term without a heap.
-func (m *merge) writeTerms(output *termfile.Writer, rowMaps [][]uint32) error {
+func (m *merge) writeTerms(output *termfile.Writer, rowMap []uint32) error {
 	type source struct {
 		*termfile.Cursor
-		prefix uint64
-		rowMap []uint32
+		prefix     uint64
+		firstIndex uint32
 	}
 	var sources, lowest []*source
 	for index, input := range m.inputs {
 		if cursor := input.NewCursor(""); cursor.IsValid() {
-			sources = append(sources, &source{cursor, getPrefix(cursor.GetTerm()), rowMaps[index]})
+			sources = append(sources, &source{cursor, getPrefix(cursor.GetTerm()), m.firstIndexes[index]})
 		}
 	}
 	var rows []uint32
@@ -283,14 +284,18 @@ func (m *merge) writeTerms(output *termfile.Writer, rowMaps [][]uint32) error {
 			}
 		}
 		for _, s := range lowest {
-			keptCount := len(rows)
+			previousCount := len(rows)
 			rows = s.AppendRows(rows)
-			for _, row := range rows[keptCount:] {
-				mapped := s.rowMap[row]
-				rows[keptCount] = mapped
-				keptCount += int(convertBool(mapped != droppedRow))
+			for index := previousCount; index < len(rows); index++ {
+				rows[index] += s.firstIndex
 			}
-			rows = rows[:keptCount]
+		}
+		// This loop is separate so that its cache misses overlap.
+		for index, row := range rows {
+			rows[index] = rowMap[row]
+		}
+		if m.hasDeadRows {
+			rows = slices.DeleteFunc(rows, func(row uint32) bool { return row == droppedRow })
 		}
 		if err := cmp.Or(m.checkInputs(), output.GetError(), m.worker.addWork(termWork*len(lowest)+len(rows))); err != nil {
 			return err

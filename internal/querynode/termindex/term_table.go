@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"unsafe"
 
@@ -15,10 +17,27 @@ import (
 const (
 	minSlotCount = 16
 	// rowsPerLink is the number of bits of a link.
-	rowsPerLink = 64
+	rowsPerLink  = 32
+	termKeySize  = 16
+	longTermMark = termKeySize << 56
 )
 
-var termSeed = maphash.MakeSeed()
+// The seeds keep a client from choosing values that collide.
+var (
+	termSeed  = maphash.MakeSeed()
+	hashSeeds = [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64() | 1}
+)
+
+// termKey holds a term of fewer than termKeySize bytes, with its size in the highest byte. For a longer term it holds a hash and longTermMark.
+type termKey struct{ first, second uint64 }
+
+// slot is all that the posting of a known, short term reads and writes, in half a cache line.
+type slot struct {
+	// key.second is 0 in an empty slot.
+	key      termKey
+	termID   uint32
+	lastLink link
+}
 
 // tableRows is the part of a termTable that is only appended to, so a copy of it can be read without a lock.
 type tableRows struct {
@@ -35,23 +54,24 @@ type tableRows struct {
 
 // link holds the rows of a term among rowsPerLink consecutive ones. Each term has a chain of links, from its latest rows to its first.
 type link struct {
-	rowBits                  uint64
-	wordIndex, previousIndex uint32
+	rowBits, wordIndex, previousIndex uint32
 }
 
 // termTable is a mutable inverted index of rows in any order. It holds no pointers, so the garbage collector does not scan it.
 type termTable struct {
 	tableRows
 	extractor attributeindex.Extractor
-	// slots is a linear-probing table, at most half full. A slot holds 32 bits of a term's hash above the term's ID plus 1.
-	slots []uint64
-	// lastLinks is indexed by term ID. Unless isSearched is set, the earlier links are not kept.
-	lastLinks  []link
+	// slots is a linear-probing table, at most half full.
+	slots []slot
+	// Unless isSearched is set, a term's earlier links are not kept.
 	isSearched bool
+	rowKeys    []termKey
+	// prefetchSink keeps the compiler from removing the loads that only prefetch.
+	prefetchSink uint32
 }
 
 func newTermTable(column attributeindex.Column, isSearched bool) *termTable {
-	t := &termTable{extractor: attributeindex.NewExtractor(column), slots: make([]uint64, minSlotCount), isSearched: isSearched}
+	t := &termTable{extractor: attributeindex.NewExtractor(column), slots: make([]slot, minSlotCount), isSearched: isSearched}
 	t.termIDEnds, t.termEnds, t.links = []uint32{0}, []uint32{0}, []link{{}}
 	return t
 }
@@ -62,25 +82,26 @@ func (t *termTable) reserveLike(previous *tableSize) {
 	t.rowIDs, t.termIDEnds = slices.Grow(t.rowIDs, previous.rowCount), slices.Grow(t.termIDEnds, previous.rowCount)
 	t.termIDs, t.links = slices.Grow(t.termIDs, addMargin(previous.postingCount)), slices.Grow(t.links, addMargin(previous.linkCount))
 	termCount := addMargin(previous.termCount)
-	t.termEnds, t.termPrefixes, t.lastLinks = slices.Grow(t.termEnds, termCount), slices.Grow(t.termPrefixes, termCount), slices.Grow(t.lastLinks, termCount)
-	t.termBytes, t.slots = slices.Grow(t.termBytes, addMargin(previous.termByteCount)), make([]uint64, max(previous.slotCount, minSlotCount))
+	t.termEnds, t.termPrefixes = slices.Grow(t.termEnds, termCount), slices.Grow(t.termPrefixes, termCount)
+	t.termBytes, t.slots = slices.Grow(t.termBytes, addMargin(previous.termByteCount)), make([]slot, max(1<<bits.Len(uint(previous.slotCount)), minSlotCount))
 }
 
 // tableSize holds the lengths of the arrays of a termTable.
 type tableSize struct{ rowCount, postingCount, linkCount, termCount, termByteCount, slotCount int }
 
+// getSize counts only what the rows need, so that an empty table is never full.
 func (t *termTable) getSize() tableSize {
-	return tableSize{len(t.rowIDs), len(t.termIDs), len(t.links), len(t.lastLinks), len(t.termBytes), len(t.slots)}
+	return tableSize{len(t.rowIDs), len(t.termIDs), len(t.links), len(t.termPrefixes), len(t.termBytes), 2 * len(t.termPrefixes)}
 }
 
 func (s tableSize) getByteCount() int64 {
-	const linkSize = int(unsafe.Sizeof(link{}))
-	return int64(12*s.rowCount + 4*s.postingCount + linkSize*s.linkCount + (12+linkSize)*s.termCount + s.termByteCount + 8*s.slotCount)
+	const linkSize, slotSize = int(unsafe.Sizeof(link{})), int(unsafe.Sizeof(slot{}))
+	return int64(12*s.rowCount + 4*s.postingCount + linkSize*s.linkCount + 12*s.termCount + s.termByteCount + slotSize*s.slotCount)
 }
 
 // getAllocatedByteCount includes the unused capacity.
 func (t *termTable) getAllocatedByteCount() int64 {
-	return tableSize{cap(t.rowIDs), cap(t.termIDs), cap(t.links), cap(t.lastLinks), cap(t.termBytes), len(t.slots)}.getByteCount()
+	return tableSize{cap(t.rowIDs), cap(t.termIDs), cap(t.links), cap(t.termPrefixes), cap(t.termBytes), len(t.slots)}.getByteCount()
 }
 
 // getPrefix returns the first 8 bytes of term, padded with zeros. Terms with different prefixes order as those do.
@@ -98,57 +119,77 @@ func (t *tableRows) getTermIDs(row uint32) []uint32 {
 	return t.termIDs[t.termIDEnds[row]:t.termIDEnds[row+1]]
 }
 
+// computeKey takes a term whose array extends at least termKeySize bytes past its start.
+func computeKey(term []byte) termKey {
+	if len(term) >= termKeySize {
+		return termKey{maphash.Bytes(termSeed, term), longTermMark}
+	}
+	padded, bitCount := term[:termKeySize], 8*uint(len(term))
+	first, second := binary.LittleEndian.Uint64(padded), binary.LittleEndian.Uint64(padded[8:])
+	return termKey{first & (1<<bitCount - 1), second&(1<<(max(bitCount, 64)-64)-1) | uint64(len(term))<<56}
+}
+
+func (t *termTable) getHomeIndex(key termKey) int {
+	high, low := bits.Mul64(key.first^hashSeeds[0], key.second^hashSeeds[1])
+	high, low = bits.Mul64(high^low, hashSeeds[2])
+	return int((high ^ low) & uint64(len(t.slots)-1))
+}
+
 // findSlot returns the slot of term, or the empty slot that ends its probe sequence.
-func (t *termTable) findSlot(term []byte) (slot *uint64, hash uint32) {
-	hash = uint32(maphash.Bytes(termSeed, term))
-	for index := hash; ; index++ {
-		slot = &t.slots[int(index)&(len(t.slots)-1)]
-		if *slot == 0 || uint32(*slot>>32) == hash && bytes.Equal(t.getTerm(uint32(*slot)-1), term) {
-			return slot, hash
+func (t *termTable) findSlot(key termKey, term []byte) *slot {
+	for index := t.getHomeIndex(key); ; index = (index + 1) & (len(t.slots) - 1) {
+		if s := &t.slots[index]; s.key.second == 0 || s.key == key && (key.second != longTermMark || bytes.Equal(t.getTerm(s.termID), term)) {
+			return s
 		}
 	}
 }
 
 // findLastLink returns a link without rows for an absent term.
 func (t *termTable) findLastLink(term string) link {
-	if slot, _ := t.findSlot([]byte(term)); *slot != 0 {
-		return t.lastLinks[uint32(*slot)-1]
-	}
-	return link{}
+	padded := append(make([]byte, 0, len(term)+termKeySize), term...)
+	return t.findSlot(computeKey(padded), padded).lastLink
 }
 
 func (t *termTable) growSlots() {
 	previous := t.slots
-	t.slots = make([]uint64, 2*len(previous))
-	for _, slot := range previous {
-		if slot == 0 {
-			continue
+	t.slots = make([]slot, 2*len(previous))
+	for _, moved := range previous {
+		if moved.key.second != 0 {
+			*t.findSlot(moved.key, t.getTerm(moved.termID)) = moved
 		}
-		index := int(slot >> 32)
-		for t.slots[index&(len(t.slots)-1)] != 0 {
-			index++
-		}
-		t.slots[index&(len(t.slots)-1)] = slot
 	}
 }
 
+// addRow first computes the keys of all terms, and loads their slots in a short loop, so that those cache misses overlap.
 func (t *termTable) addRow(id RowID, key, encodedAttributes []byte) {
-	t.extractor.VisitTerms(key, encodedAttributes, t.addPosting)
+	terms, ends := t.extractor.ExtractTerms(key, encodedAttributes)
+	terms, t.rowKeys = slices.Grow(terms, termKeySize), t.rowKeys[:0]
+	for index := range len(ends) - 1 {
+		t.rowKeys = append(t.rowKeys, computeKey(terms[ends[index]:ends[index+1]]))
+	}
+	var sum uint32
+	for _, key := range t.rowKeys {
+		sum += t.slots[t.getHomeIndex(key)].termID
+	}
+	t.prefetchSink = sum
+	for index, key := range t.rowKeys {
+		t.addPosting(key, terms[ends[index]:ends[index+1]])
+	}
 	t.rowIDs, t.termIDEnds = append(t.rowIDs, id), append(t.termIDEnds, uint32(len(t.termIDs)))
 }
 
-func (t *termTable) addPosting(term []byte) {
-	slot, hash := t.findSlot(term)
-	termID := uint32(*slot) - 1
-	if *slot == 0 {
-		termID = uint32(len(t.lastLinks))
-		*slot = uint64(hash)<<32 | uint64(termID+1)
-		t.termBytes, t.termPrefixes, t.lastLinks = append(t.termBytes, term...), append(t.termPrefixes, getPrefix(term)), append(t.lastLinks, link{})
-		if t.termEnds = append(t.termEnds, uint32(len(t.termBytes))); 2*len(t.lastLinks) > len(t.slots) {
+func (t *termTable) addPosting(key termKey, term []byte) {
+	s := t.findSlot(key, term)
+	if s.key.second == 0 {
+		if 2*len(t.termPrefixes) >= len(t.slots) {
 			t.growSlots()
+			s = t.findSlot(key, term)
 		}
+		s.key, s.termID = key, uint32(len(t.termPrefixes))
+		t.termBytes, t.termPrefixes = append(t.termBytes, term...), append(t.termPrefixes, getPrefix(term))
+		t.termEnds = append(t.termEnds, uint32(len(t.termBytes)))
 	}
-	last, wordIndex, bit := &t.lastLinks[termID], uint32(len(t.rowIDs)/rowsPerLink), uint64(1)<<(len(t.rowIDs)%rowsPerLink)
+	last, wordIndex, bit := &s.lastLink, uint32(len(t.rowIDs)/rowsPerLink), uint32(1)<<(len(t.rowIDs)%rowsPerLink)
 	if last.wordIndex != wordIndex {
 		if t.isSearched && last.rowBits != 0 {
 			t.links = append(t.links, *last)
@@ -157,7 +198,15 @@ func (t *termTable) addPosting(term []byte) {
 		last.rowBits, last.wordIndex = 0, wordIndex
 	}
 	if last.rowBits&bit == 0 {
-		last.rowBits, t.termIDs = last.rowBits|bit, append(t.termIDs, termID)
+		last.rowBits, t.termIDs = last.rowBits|bit, append(t.termIDs, s.termID)
+	}
+}
+
+// truncateRows removes the later rows of a table that is not searched.
+func (t *termTable) truncateRows(rowCount int) {
+	t.rowIDs, t.termIDEnds, t.termIDs = t.rowIDs[:rowCount], t.termIDEnds[:rowCount+1], t.termIDs[:t.termIDEnds[rowCount]]
+	for index := range t.slots {
+		t.slots[index].lastLink = link{}
 	}
 }
 

@@ -52,7 +52,8 @@ func (c Column) String() string {
 type Extractor struct {
 	column Column
 	path   []string
-	buffer []byte
+	terms  []byte
+	ends   []uint32
 }
 
 // NewExtractor returns an extractor of the terms of column.
@@ -60,42 +61,49 @@ func NewExtractor(column Column) Extractor {
 	return Extractor{column: column, path: strings.Split(column.Name, pathSeparator)}
 }
 
-// VisitTerms calls visit for each term of a row, which is valid during the call. A list can repeat a term.
-func (e *Extractor) VisitTerms(key, encodedAttributes []byte, visit func(term []byte)) {
+// ExtractTerms returns the terms of a row, which are valid until the next call. Term i is terms[ends[i]:ends[i+1]]. A list can repeat a term.
+func (e *Extractor) ExtractTerms(key, encodedAttributes []byte) (terms []byte, ends []uint32) {
 	value, exists := attributes.NewString(key), true
 	if e.column.Name != KeyColumnName {
 		value, exists = attributes.Lookup(encodedAttributes, e.path...)
 	}
+	e.terms, e.ends = e.terms[:0], append(e.ends[:0], 0)
 	switch {
+	case exists && value.IsContainer():
+		if e.endTerm(append(e.terms, tagContainer)); e.column.Kind == KindElements {
+			for member := range value.Members() {
+				e.addScalar(member)
+			}
+		}
 	case e.column.Kind == KindElements:
-		if exists && value.IsContainer() {
-			e.visitElements(value, visit)
-		}
-		return
-	case !exists:
-		e.buffer = append(e.buffer[:0], tagAbsent)
-	case value.IsContainer():
-		e.buffer = append(e.buffer[:0], tagContainer)
+	case exists:
+		e.addScalar(value)
 	default:
-		if e.buffer = AppendScalarTerm(e.buffer[:0], value); e.column.Kind == KindInstants && e.buffer[0] == tagTimeText {
-			instant, _ := value.ParseTime()
-			e.buffer = appendInstantTerm(e.buffer[:0], instant)
-		}
+		e.endTerm(append(e.terms, tagAbsent))
 	}
-	visit(e.buffer)
+	return e.terms, e.ends
 }
 
-func (e *Extractor) visitElements(container attributes.Value, visit func(term []byte)) {
-	e.buffer = append(e.buffer[:0], tagContainer)
-	visit(e.buffer)
-	for member := range container.Members() {
-		if e.buffer = AppendScalarTerm(e.buffer[:0], member); len(e.buffer) == 0 {
-			continue
+func (e *Extractor) endTerm(terms []byte) {
+	e.terms, e.ends = terms, append(e.ends, uint32(len(terms)))
+}
+
+func (e *Extractor) addScalar(value attributes.Value) {
+	if value.Kind != attributes.KindString {
+		if !value.IsContainer() {
+			e.endTerm(appendNonStringTerm(e.terms, value))
 		}
-		if visit(e.buffer); e.buffer[0] == tagTimeText {
-			instant, _ := member.ParseTime()
-			e.buffer = appendInstantTerm(e.buffer[:0], instant)
-			visit(e.buffer)
+		return
+	}
+	tag, text := tagText, value.Bytes()
+	if attributes.MayBeTime(text) {
+		if instant, isTime := value.ParseTime(); isTime {
+			if tag = tagTimeText; e.column.Kind != KindValues {
+				e.endTerm(appendInstantTerm(e.terms, instant))
+			}
 		}
+	}
+	if tag == tagText || e.column.Kind != KindInstants {
+		e.endTerm(append(append(e.terms, tag), text...))
 	}
 }

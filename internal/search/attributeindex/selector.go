@@ -194,6 +194,9 @@ func (s *Selector) SelectsRow(key, encodedAttributes []byte) (isSelected bool) {
 		return isSelectedBy(s.Operands[0]) && !isSelectedBy(s.Operands[1])
 	}
 	extractor := NewExtractor(s.Column)
-	extractor.VisitTerms(key, encodedAttributes, func(term []byte) { isSelected = isSelected || s.ContainsTerm(term) })
+	terms, ends := extractor.ExtractTerms(key, encodedAttributes)
+	for index := range len(ends) - 1 {
+		isSelected = isSelected || s.ContainsTerm(terms[ends[index]:ends[index+1]])
+	}
 	return isSelected
 }
