@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -111,7 +111,7 @@ func (f *rowFilter) stopEvaluation() {
 }
 
 // getSelector may be called on a nil filter.
-func (f *rowFilter) getSelector() *attributeindex.Selector {
+func (f *rowFilter) getSelector() *termquery.Selector {
 	if f == nil {
 		return nil
 	}

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -27,12 +27,12 @@ type groupedTopK[Hit any] struct {
 	hits      []groupedHit[Hit]
 	keptCount int
 	// cutoffs has the distance of the last hit of each full group among those.
-	cutoffs map[attributeindex.Term]float32
+	cutoffs map[termquery.Term]float32
 }
 
 type groupedHit[Hit any] struct {
 	hit   Hit
-	group attributeindex.Term
+	group termquery.Term
 }
 
 // collectHits is a vector.Query.Collect.
@@ -45,8 +45,8 @@ func (t *groupedTopK[Hit]) collectHits(hits []Hit) (maxDistance float32) {
 		if t.grouping != nil {
 			group = t.appendGroup(buffer[:0], t.getAttributes(hit))
 		}
-		if cutoff, isFull := t.cutoffs[attributeindex.Term(group)]; !isFull || t.getDistance(hit) <= cutoff {
-			t.hits = append(t.hits, groupedHit[Hit]{hit, attributeindex.Term(group)})
+		if cutoff, isFull := t.cutoffs[termquery.Term(group)]; !isFull || t.getDistance(hit) <= cutoff {
+			t.hits = append(t.hits, groupedHit[Hit]{hit, termquery.Term(group)})
 		}
 	}
 	if t.keptCount == 0 && len(t.hits) >= t.topK || len(t.hits) >= t.keptCount+max(t.keptCount/2, minCompactionCount) {
@@ -60,8 +60,8 @@ func (t *groupedTopK[Hit]) collectHits(hits []Hit) (maxDistance float32) {
 
 func (t *groupedTopK[Hit]) compactHits() {
 	slices.SortFunc(t.hits, func(left, right groupedHit[Hit]) int { return t.compare(left.hit, right.hit) })
-	kept, hitCounts := t.hits[:0], map[attributeindex.Term]int{}
-	t.cutoffs = map[attributeindex.Term]float32{}
+	kept, hitCounts := t.hits[:0], map[termquery.Term]int{}
+	t.cutoffs = map[termquery.Term]float32{}
 	for _, hit := range t.hits {
 		if len(kept) == t.topK {
 			break

@@ -14,7 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -65,18 +65,18 @@ func (g *grouping) appendGroup(buffer, encodedAttributes []byte) []byte {
 	if !exists {
 		return buffer
 	}
-	return attributeindex.AppendScalarTerm(buffer, value)
+	return termquery.AppendScalarTerm(buffer, value)
 }
 
 // selectOtherGroups returns a selector of the rows that are in none of groups.
-func (g *grouping) selectOtherGroups(groups ...attributeindex.Term) *attributeindex.Selector {
-	otherTerms := attributeindex.AllRows.Xor(attributeindex.NewTermSet(groups...))
-	selector := attributeindex.SelectTerms(g.name, otherTerms)
+func (g *grouping) selectOtherGroups(groups ...termquery.Term) *termquery.Selector {
+	otherTerms := termquery.AllRows.Xor(termquery.NewTermSet(groups...))
+	selector := termquery.SelectTerms(g.name, otherTerms)
 	if g.nestedPath == nil {
 		return selector
 	}
-	return attributeindex.Intersect(selector, attributeindex.Union(
-		attributeindex.SelectTerms(g.name, attributeindex.AllValues), attributeindex.SelectTerms(attributeindex.GetColumnName(g.nestedPath), otherTerms)))
+	return termquery.Intersect(selector, termquery.Union(
+		termquery.SelectTerms(g.name, termquery.AllValues), termquery.SelectTerms(termquery.GetColumnName(g.nestedPath), otherTerms)))
 }
 
 // groupCollector finds the hits of a grouped search in rounds, which must all read the same views. A round is an
@@ -87,11 +87,11 @@ type groupCollector[Hit any] struct {
 	topK, fetchCount int
 	// finalHits are the hits of fullGroups. Each round finds all others again.
 	finalHits  []Hit
-	fullGroups map[attributeindex.Term]bool
+	fullGroups map[termquery.Term]bool
 }
 
 func newGroupCollector[Hit any](g *grouping, topK int) *groupCollector[Hit] {
-	return &groupCollector[Hit]{grouping: g, topK: topK, fetchCount: getFirstFetchCount(topK), fullGroups: map[attributeindex.Term]bool{}}
+	return &groupCollector[Hit]{grouping: g, topK: topK, fetchCount: getFirstFetchCount(topK), fullGroups: map[termquery.Term]bool{}}
 }
 
 // countMissingHits returns how many hits the rows outside the full groups must add, after a round that was not complete.
@@ -100,17 +100,17 @@ func (c *groupCollector[Hit]) countMissingHits() int { return c.topK - len(c.fin
 // isExcluded may be called concurrently during a round.
 func (c *groupCollector[Hit]) isExcluded(encodedAttributes []byte) bool {
 	var buffer [64]byte
-	return c.fullGroups[attributeindex.Term(c.appendGroup(buffer[:0], encodedAttributes))]
+	return c.fullGroups[termquery.Term(c.appendGroup(buffer[:0], encodedAttributes))]
 }
 
 // buildSelector returns a selector of the rows that are not excluded.
-func (c *groupCollector[Hit]) buildSelector() *attributeindex.Selector {
+func (c *groupCollector[Hit]) buildSelector() *termquery.Selector {
 	return c.selectOtherGroups(slices.Collect(maps.Keys(c.fullGroups))...)
 }
 
 // selectHits returns finalHits with the hits among the ordered candidates, and the latter by group.
-func (c *groupCollector[Hit]) selectHits(candidates []Hit, getAttributes func(Hit) []byte) (hits []Hit, hitsByGroup map[attributeindex.Term][]Hit) {
-	hits, hitsByGroup = slices.Clone(c.finalHits), map[attributeindex.Term][]Hit{}
+func (c *groupCollector[Hit]) selectHits(candidates []Hit, getAttributes func(Hit) []byte) (hits []Hit, hitsByGroup map[termquery.Term][]Hit) {
+	hits, hitsByGroup = slices.Clone(c.finalHits), map[termquery.Term][]Hit{}
 	var group []byte
 	for _, candidate := range candidates {
 		// No later candidate can be among the first topK.
@@ -119,8 +119,8 @@ func (c *groupCollector[Hit]) selectHits(candidates []Hit, getAttributes func(Hi
 		}
 		if group = c.appendGroup(group[:0], getAttributes(candidate)); len(group) == 0 {
 			hits = append(hits, candidate)
-		} else if members := hitsByGroup[attributeindex.Term(group)]; len(members) < c.size {
-			hits, hitsByGroup[attributeindex.Term(group)] = append(hits, candidate), append(members, candidate)
+		} else if members := hitsByGroup[termquery.Term(group)]; len(members) < c.size {
+			hits, hitsByGroup[termquery.Term(group)] = append(hits, candidate), append(members, candidate)
 		}
 	}
 	return hits, hitsByGroup

@@ -11,7 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -19,7 +19,7 @@ import (
 // selects and the rows that it does not cover. They include every live row that the selector selects.
 type termLookup struct {
 	terms    *termindex.Collection
-	selector *attributeindex.Selector
+	selector *termquery.Selector
 	// matches is nil without a selector. No row is then covered.
 	matches *termindex.Matches
 	// views and applied are indexed by shard. They are nil and 0 for a shard that the read omits.
@@ -33,7 +33,7 @@ type termLookup struct {
 }
 
 // lookUpTerms takes the views of coverage.Shards. selector may be nil. The caller must release the result.
-func lookUpTerms(terms *termindex.Collection, selector *attributeindex.Selector, coverage *querypb.Coverage, views []*replica.View) *termLookup {
+func lookUpTerms(terms *termindex.Collection, selector *termquery.Selector, coverage *querypb.Coverage, views []*replica.View) *termLookup {
 	l := &termLookup{terms: terms, selector: selector}
 	if len(views) > 0 {
 		shardCount := slices.Max(coverage.Shards) + 1
@@ -80,8 +80,8 @@ func (l *termLookup) release() {
 }
 
 // lookUpRefinement returns the lookup of the rows that both l and selector select. l releases it, and reports its errors.
-func (l *termLookup) lookUpRefinement(selector *attributeindex.Selector) *termLookup {
-	refinement := &termLookup{terms: l.terms, selector: attributeindex.Intersect(l.selector, selector), views: l.views, applied: l.applied, liveRowCount: l.liveRowCount}
+func (l *termLookup) lookUpRefinement(selector *termquery.Selector) *termLookup {
+	refinement := &termLookup{terms: l.terms, selector: termquery.Intersect(l.selector, selector), views: l.views, applied: l.applied, liveRowCount: l.liveRowCount}
 	refinement.findMatches()
 	l.refinements = append(l.refinements, refinement)
 	return refinement

@@ -10,7 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 // A category has too many rows to list them for each search, but they lie in few lists. So the lists of each frequent term are
@@ -37,7 +37,7 @@ const (
 )
 
 type termKey struct {
-	column attributeindex.Column
+	column termquery.Column
 	term   string
 }
 
@@ -84,7 +84,7 @@ type termListSearch struct {
 
 // SelectTermLists returns the lists that may hold a row of matches, which is the lookup of selector at applied and covers every row.
 // It returns nil unless the selector requires one of a few terms whose lists are known.
-func (s *Search) SelectTermLists(terms *termindex.Collection, selector *attributeindex.Selector, matches *termindex.Matches, applied []uint64) *postings.Selection {
+func (s *Search) SelectTermLists(terms *termindex.Collection, selector *termquery.Selector, matches *termindex.Matches, applied []uint64) *postings.Selection {
 	search := termListSearch{Search: s, terms: terms, applied: applied, placementVersion: s.layers.lists.GetPlacementVersion(), now: time.Now(), floors: slices.Clone(applied)}
 	if search.placementVersion == 0 {
 		return nil
@@ -106,11 +106,11 @@ func (s *Search) SelectTermLists(terms *termindex.Collection, selector *attribut
 }
 
 // findLists returns nil for all lists.
-func (s *termListSearch) findLists(selector *attributeindex.Selector) (bitmap []uint64) {
+func (s *termListSearch) findLists(selector *termquery.Selector) (bitmap []uint64) {
 	switch selector.Operation {
-	case attributeindex.OperationLookup:
+	case termquery.OperationLookup:
 		return s.findLeafLists(selector)
-	case attributeindex.OperationAnd:
+	case termquery.OperationAnd:
 		for _, operand := range selector.Operands {
 			if lists := s.findLists(operand); bitmap == nil {
 				bitmap = lists
@@ -120,7 +120,7 @@ func (s *termListSearch) findLists(selector *attributeindex.Selector) (bitmap []
 				}
 			}
 		}
-	case attributeindex.OperationOr:
+	case termquery.OperationOr:
 		for _, operand := range selector.Operands {
 			lists := s.findLists(operand)
 			if lists == nil {
@@ -143,7 +143,7 @@ func addLists(bitmap, added []uint64) []uint64 {
 	return bitmap
 }
 
-func (s *termListSearch) findLeafLists(leaf *attributeindex.Selector) (bitmap []uint64) {
+func (s *termListSearch) findLeafLists(leaf *termquery.Selector) (bitmap []uint64) {
 	if len(leaf.Bounds) > 2*maxLeafTermCount {
 		return nil
 	}
@@ -166,7 +166,7 @@ func (s *termListSearch) findLeafLists(leaf *attributeindex.Selector) (bitmap []
 }
 
 // findTermLists returns nil unless the cache has or gets an entry that suits the search. bounds enclose one term.
-func (s *termListSearch) findTermLists(column attributeindex.Column, bounds []string) *termLists {
+func (s *termListSearch) findTermLists(column termquery.Column, bounds []string) *termLists {
 	cache, key := s.layers.termLists, termKey{column, bounds[0]}
 	entry, _ := cache.entries.Get(key)
 	if entry != nil && entry.placementVersion != s.placementVersion {
@@ -198,14 +198,14 @@ func (s *termListSearch) findTermLists(column attributeindex.Column, bounds []st
 			placementVersion: s.placementVersion, buildTime: s.now,
 		}
 	}
-	if entry = s.extendTermLists(*entry, &attributeindex.Selector{Column: column, Bounds: bounds}); entry != nil {
+	if entry = s.extendTermLists(*entry, &termquery.Selector{Column: column, Bounds: bounds}); entry != nil {
 		cache.entries.Add(key, entry)
 	}
 	return entry
 }
 
 // extendTermLists returns entry with the rows of the search's views, or nil if the indexes cannot tell.
-func (s *termListSearch) extendTermLists(entry termLists, term *attributeindex.Selector) *termLists {
+func (s *termListSearch) extendTermLists(entry termLists, term *termquery.Selector) *termLists {
 	s.updatedTermCount++
 	matches := s.terms.Lookup(term, s.applied)
 	defer matches.Release()

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -60,7 +60,7 @@ type Collection struct {
 }
 
 type columnSet struct {
-	byKey map[attributeindex.Column]*column
+	byKey map[termquery.Column]*column
 	all   []*column
 }
 
@@ -72,7 +72,7 @@ func (n *Node) StartCollection(ctx context.Context, schema *metapb.Collection, d
 	}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	c.sharing = task{collection: c, run: c.shareColumns}
-	c.columns.Store(&columnSet{byKey: map[attributeindex.Column]*column{}})
+	c.columns.Store(&columnSet{byKey: map[termquery.Column]*column{}})
 	c.metadata.Store(index)
 	n.collections.Store(c, nil)
 	c.startGoroutine(func() {
@@ -150,7 +150,7 @@ func (c *Collection) getErasureDelay() time.Duration {
 }
 
 // useColumn notes a lookup. It returns nil if the column cannot be indexed.
-func (c *Collection) useColumn(key attributeindex.Column) *column {
+func (c *Collection) useColumn(key termquery.Column) *column {
 	now := time.Now()
 	target := c.addColumn(key, now.Unix(), nil)
 	if target == nil {
@@ -160,7 +160,7 @@ func (c *Collection) useColumn(key attributeindex.Column) *column {
 }
 
 // addColumn returns the column of key, which has been used at useTime. segments are those of a restored column.
-func (c *Collection) addColumn(key attributeindex.Column, useTime int64, segments []attachedSegment) *column {
+func (c *Collection) addColumn(key termquery.Column, useTime int64, segments []attachedSegment) *column {
 	if target := c.columns.Load().byKey[key]; target != nil {
 		if target.useTime.Load() < useTime {
 			target.useTime.Store(useTime)
@@ -192,7 +192,7 @@ func (c *Collection) addColumn(key attributeindex.Column, useTime int64, segment
 }
 
 func (c *Collection) setColumnsLocked(columns []*column) {
-	byKey := make(map[attributeindex.Column]*column, len(columns))
+	byKey := make(map[termquery.Column]*column, len(columns))
 	for _, target := range columns {
 		byKey[target.key] = target
 	}
@@ -212,7 +212,7 @@ func (c *Collection) removeColumns(isRemoved func(*column) bool) {
 }
 
 // WaitForBuild returns once the attributes of selector are indexed in all loaded shards, or cannot be for now.
-func (c *Collection) WaitForBuild(ctx context.Context, selector *attributeindex.Selector) error {
+func (c *Collection) WaitForBuild(ctx context.Context, selector *termquery.Selector) error {
 	var columns []*column
 	for _, key := range selector.AppendColumns(nil) {
 		if target := c.useColumn(key); target != nil {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 	rowsPerLock = 32
 )
 
-// column indexes one attributeindex.Column in all of the node's shards. Applied rows enter a memtable, a flush turns that into a
+// column indexes one termquery.Column in all of the node's shards. Applied rows enter a memtable, a flush turns that into a
 // segment, and merges combine segments. A build adds a segment for any positions that none of those covers.
 //
 // Invariant: the memtables and the attached runs never overlap, and each holds the terms of the rows that the shard's current replica
@@ -31,7 +31,7 @@ const (
 //  3. The build attaches its file, and a filter misses the new row at position 7.
 type column struct {
 	collection *Collection
-	key        attributeindex.Column
+	key        termquery.Column
 	// useTime is the latest known lookup on any node, in Unix seconds.
 	useTime                 atomic.Int64
 	flushes, builds, merges task
@@ -58,7 +58,7 @@ type failure struct {
 	time time.Time
 }
 
-func newColumn(collection *Collection, key attributeindex.Column, useTime int64, segments []attachedSegment) *column {
+func newColumn(collection *Collection, key termquery.Column, useTime int64, segments []attachedSegment) *column {
 	c := &column{collection: collection, key: key, layout: newLayout(segments, len(collection.shards)), generations: make([]uint64, len(collection.shards))}
 	c.useTime.Store(useTime)
 	c.flushes = task{collection: collection, run: c.flushMemtables}

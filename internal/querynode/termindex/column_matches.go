@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 // The costs are in about nanoseconds.
@@ -34,7 +34,7 @@ type columnMatches struct {
 }
 
 // startLookups reads no file. The caller releases the result's layout.
-func (c *column) startLookups(lookups []*attributeindex.Selector, applied []uint64, scratch *scratch) *columnMatches {
+func (c *column) startLookups(lookups []*termquery.Selector, applied []uint64, scratch *scratch) *columnMatches {
 	m := &columnMatches{}
 	c.mutex.Lock()
 	m.layout, scratch.spans = c.layout.retain(), c.appendRecentSpansLocked(scratch.spans[:0])
@@ -52,7 +52,7 @@ func (c *column) startLookups(lookups []*attributeindex.Selector, applied []uint
 }
 
 // selectRows reads the dictionaries.
-func (m *columnMatches) selectRows(lookups []*attributeindex.Selector, applied []uint64, scratch *scratch) {
+func (m *columnMatches) selectRows(lookups []*termquery.Selector, applied []uint64, scratch *scratch) {
 	storage := make([]termfile.Selection, len(m.layout.segments)*len(lookups))
 	pointers := make([]*termfile.Selection, len(storage))
 	m.selections = slices.AppendSeq(make([][]*termfile.Selection, 0, len(m.layout.segments)), slices.Chunk(pointers, len(lookups)))

@@ -25,8 +25,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -367,6 +367,6 @@ func (f *fixture) requireIndexed(expressions ...string) {
 	}
 }
 
-func (f *fixture) getColumn(name string, kind attributeindex.ColumnKind) *column {
-	return f.collection.columns.Load().byKey[attributeindex.Column{Name: name, Kind: kind}]
+func (f *fixture) getColumn(name string, kind termquery.ColumnKind) *column {
+	return f.collection.columns.Load().byKey[termquery.Column{Name: name, Kind: kind}]
 }

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/pagefault"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 // windowRowCount is about the number of rows of the most selective lookup that are listed at once. They fit a core's cache.
@@ -31,7 +31,7 @@ type Matches struct {
 // Lookup returns the rows that selector selects, which must not be nil. applied is indexed by shard, and holds View.Applied of
 // each view that the caller has acquired, and 0 for the other shards. It must not change until Matches.Release.
 // The first lookup of an attribute starts to index it.
-func (c *Collection) Lookup(selector *attributeindex.Selector, applied []uint64) *Matches {
+func (c *Collection) Lookup(selector *termquery.Selector, applied []uint64) *Matches {
 	m, scratch := &Matches{applied: applied, shardCount: len(c.shards), isExact: true}, acquireScratch()
 	defer scratch.release()
 	for _, end := range applied {
@@ -47,20 +47,20 @@ func (c *Collection) Lookup(selector *attributeindex.Selector, applied []uint64)
 	return m
 }
 
-func (m *Matches) bindNode(c *Collection, node *attributeindex.Selector, scratch *scratch) operand {
-	if node.Operation == attributeindex.OperationLookup {
-		return m.bindLookups(c, []*attributeindex.Selector{node}, scratch)
+func (m *Matches) bindNode(c *Collection, node *termquery.Selector, scratch *scratch) operand {
+	if node.Operation == termquery.OperationLookup {
+		return m.bindLookups(c, []*termquery.Selector{node}, scratch)
 	}
 	var operands []operand
 	for remaining := slices.Clone(node.Operands); len(remaining) > 0; {
 		first := remaining[0]
-		if node.Operation != attributeindex.OperationAnd || first.Operation != attributeindex.OperationLookup {
+		if node.Operation != termquery.OperationAnd || first.Operation != termquery.OperationLookup {
 			operands, remaining = append(operands, m.bindNode(c, first, scratch)), remaining[1:]
 			continue
 		}
-		var lookups []*attributeindex.Selector
-		remaining = slices.DeleteFunc(remaining, func(other *attributeindex.Selector) bool {
-			isGrouped := other.Operation == attributeindex.OperationLookup && other.Column == first.Column
+		var lookups []*termquery.Selector
+		remaining = slices.DeleteFunc(remaining, func(other *termquery.Selector) bool {
+			isGrouped := other.Operation == termquery.OperationLookup && other.Column == first.Column
 			if isGrouped {
 				lookups = append(lookups, other)
 			}
@@ -69,16 +69,16 @@ func (m *Matches) bindNode(c *Collection, node *attributeindex.Selector, scratch
 		operands = append(operands, m.bindLookups(c, lookups, scratch))
 	}
 	switch node.Operation {
-	case attributeindex.OperationAnd:
+	case termquery.OperationAnd:
 		return newIntersection(m.omitUnbuiltOperands(operands))
-	case attributeindex.OperationOr:
+	case termquery.OperationOr:
 		return newUnion(operands)
 	default:
 		return newDifference(operands[0], operands[1])
 	}
 }
 
-func (m *Matches) bindLookups(c *Collection, lookups []*attributeindex.Selector, scratch *scratch) operand {
+func (m *Matches) bindLookups(c *Collection, lookups []*termquery.Selector, scratch *scratch) operand {
 	target := c.useColumn(lookups[0].Column)
 	if target == nil {
 		return newUnindexed(m.applied)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 // maxChainedTermCount bounds the terms that one lookup finds in a memtable's hash table, with the column's mutex held.
@@ -64,7 +64,7 @@ type memtableMatches struct {
 }
 
 // startLookups copies what selectRows needs, so that no lookup delays the application of records for long.
-func (m *memtable) startLookups(lookups []*attributeindex.Selector) memtableMatches {
+func (m *memtable) startLookups(lookups []*termquery.Selector) memtableMatches {
 	matches := memtableMatches{tableRows: m.tableRows, firstValidRows: m.firstValidRows, lastLinks: make([][]link, len(lookups))}
 	for index, lookup := range lookups {
 		if len(lookup.Bounds) <= 2*maxChainedTermCount && hasOnlySingleTerms(lookup.Bounds) {
@@ -87,7 +87,7 @@ func hasOnlySingleTerms(bounds []string) bool {
 }
 
 // selectRows returns the number of matching rows, including discarded ones.
-func (m *memtableMatches) selectRows(lookups []*attributeindex.Selector) (count int) {
+func (m *memtableMatches) selectRows(lookups []*termquery.Selector) (count int) {
 	for index, lookup := range lookups {
 		rowBits := make([]uint32, (len(m.rowIDs)+rowsPerLink-1)/rowsPerLink)
 		if m.lastLinks[index] == nil {
@@ -109,7 +109,7 @@ func (m *memtableMatches) selectRows(lookups []*attributeindex.Selector) (count 
 	return count
 }
 
-func (m *memtableMatches) scanRows(lookup *attributeindex.Selector, rowBits []uint32) {
+func (m *memtableMatches) scanRows(lookup *termquery.Selector, rowBits []uint32) {
 	isSelected := m.selectTerms(lookup)
 	if lookup.Column.IsSingleValued() {
 		for row, termID := range m.termIDs {
@@ -125,7 +125,7 @@ func (m *memtableMatches) scanRows(lookup *attributeindex.Selector, rowBits []ui
 }
 
 // selectTerms returns 1 for each term ID in the bounds of lookup. A few bounds are compared by their prefixes, without a branch.
-func (m *memtableMatches) selectTerms(lookup *attributeindex.Selector) []uint8 {
+func (m *memtableMatches) selectTerms(lookup *termquery.Selector) []uint8 {
 	const comparedBoundCount = 4
 	isSelected, prefixes := make([]uint8, len(m.termPrefixes)), [comparedBoundCount]uint64{}
 	for index, bound := range lookup.Bounds[:min(len(lookup.Bounds), comparedBoundCount)] {

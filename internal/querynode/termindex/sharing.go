@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -29,8 +29,8 @@ func (c *Collection) SetMetadata(index *metapb.Index) {
 	}
 }
 
-func getSharedKey(shared *metapb.TermColumn) attributeindex.Column {
-	return attributeindex.Column{Name: string(shared.Name), Kind: attributeindex.ColumnKind(shared.Kind)}
+func getSharedKey(shared *metapb.TermColumn) termquery.Column {
+	return termquery.Column{Name: string(shared.Name), Kind: termquery.ColumnKind(shared.Kind)}
 }
 
 func (c *Collection) adoptSharedColumns() {

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -32,7 +32,7 @@ type storedState struct {
 
 type storedColumn struct {
 	Name    []byte
-	Kind    attributeindex.ColumnKind
+	Kind    termquery.ColumnKind
 	UseTime int64
 	Files   []storedFile
 }
@@ -204,7 +204,7 @@ func (c *Collection) restoreState() {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.logger.Warn("cannot restore the term index; building it again", "error", err)
 	}
-	state.Columns = slices.DeleteFunc(state.Columns, func(stored storedColumn) bool { return !attributeindex.Column{Kind: stored.Kind}.IsValid() })
+	state.Columns = slices.DeleteFunc(state.Columns, func(stored storedColumn) bool { return !termquery.Column{Kind: stored.Kind}.IsValid() })
 	segments, usedNames := make([][]attachedSegment, len(state.Columns)), map[string]bool{stateFileName: true}
 	for index, stored := range state.Columns {
 		for _, file := range stored.Files {
@@ -226,7 +226,7 @@ func (c *Collection) restoreState() {
 		}
 	}
 	for index, stored := range state.Columns {
-		c.addColumn(attributeindex.Column{Name: string(stored.Name), Kind: stored.Kind}, min(stored.UseTime, time.Now().Unix()), segments[index])
+		c.addColumn(termquery.Column{Name: string(stored.Name), Kind: stored.Kind}, min(stored.UseTime, time.Now().Unix()), segments[index])
 	}
 	c.saver.saved = c.takeSnapshot(time.Now())
 }

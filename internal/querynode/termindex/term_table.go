@@ -11,7 +11,7 @@ import (
 	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -60,7 +60,7 @@ type link struct {
 // termTable is a mutable inverted index of rows in any order. It holds no pointers, so the garbage collector does not scan it.
 type termTable struct {
 	tableRows
-	extractor attributeindex.Extractor
+	extractor termquery.Extractor
 	// slots is a linear-probing table, at most half full.
 	slots []slot
 	// Unless isSearched is set, a term's earlier links are not kept.
@@ -70,8 +70,8 @@ type termTable struct {
 	prefetchSink uint32
 }
 
-func newTermTable(column attributeindex.Column, isSearched bool) *termTable {
-	t := &termTable{extractor: attributeindex.NewExtractor(column), slots: make([]slot, minSlotCount), isSearched: isSearched}
+func newTermTable(column termquery.Column, isSearched bool) *termTable {
+	t := &termTable{extractor: termquery.NewExtractor(column), slots: make([]slot, minSlotCount), isSearched: isSearched}
 	t.termIDEnds, t.termEnds, t.links = []uint32{0}, []uint32{0}, []link{{}}
 	return t
 }

@@ -9,7 +9,7 @@ import (
 	"cel.dev/cel-go/common/overloads"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 // valueTest is a test of one operand against constants.
@@ -23,10 +23,10 @@ type valueTest struct {
 	isNegated bool
 	// If isIndexed is set, the test is true for matches, false for the rest of domain, and otherwise an error.
 	isIndexed       bool
-	domain, matches attributeindex.TermSet
+	domain, matches termquery.TermSet
 }
 
-var orderings = map[string]attributeindex.Ordering{
+var orderings = map[string]termquery.Ordering{
 	operators.Less:          {true, false, false},
 	operators.LessEquals:    {true, true, false},
 	operators.Greater:       {false, false, true},
@@ -62,7 +62,7 @@ func buildTest(expression ast.Expr) valueTest {
 func buildPresenceTest(path []string, isNegated bool) valueTest {
 	return valueTest{
 		operand: operand{path: path}, isFalseIfAbsent: true, isNegated: isNegated,
-		isIndexed: true, domain: attributeindex.AllRows, matches: attributeindex.AllValues,
+		isIndexed: true, domain: termquery.AllRows, matches: termquery.AllValues,
 		evaluate: func(attributes.Value) outcome { return outcomeTrue },
 	}
 }
@@ -73,7 +73,7 @@ func buildBoolTest(path []string) valueTest {
 	}
 	return valueTest{
 		operand:   operand{path: path},
-		isIndexed: true, domain: attributeindex.AllBooleans, matches: attributeindex.NewTermSet(attributeindex.EncodeBool(true)),
+		isIndexed: true, domain: termquery.AllBooleans, matches: termquery.NewTermSet(termquery.EncodeBool(true)),
 		evaluate: func(value attributes.Value) outcome {
 			if value.Kind != attributes.KindBool {
 				return outcomeError
@@ -84,7 +84,7 @@ func buildBoolTest(path []string) valueTest {
 }
 
 // buildOrderingTest follows CEL, in which ordering values of different types is an error.
-func buildOrderingTest(ordering attributeindex.Ordering, left, right ast.Expr) valueTest {
+func buildOrderingTest(ordering termquery.Ordering, left, right ast.Expr) valueTest {
 	o, isOperand := getOperand(left)
 	if !isOperand {
 		slices.Reverse(ordering[:])
@@ -98,7 +98,7 @@ func buildOrderingTest(ordering attributeindex.Ordering, left, right ast.Expr) v
 	test := valueTest{operand: o, isIndexed: true}
 	results := [3]outcome{convertBool(ordering[0]), convertBool(ordering[1]), convertBool(ordering[2])}
 	if number := limit.number; limit.kind == kindNumber {
-		test.domain, test.matches = attributeindex.AllNumbers, attributeindex.NewOrderedSet(ordering, limit.getTerm())
+		test.domain, test.matches = termquery.AllNumbers, termquery.NewOrderedSet(ordering, limit.getTerm())
 		test.evaluate = func(value attributes.Value) outcome {
 			if !value.IsNumber() {
 				return outcomeError
@@ -109,9 +109,9 @@ func buildOrderingTest(ordering attributeindex.Ordering, left, right ast.Expr) v
 	}
 	isText, text, isTime, instant := limit.kind == kindString, []byte(limit.text), limit.isTime, limit.instant
 	if isText {
-		test.domain, test.matches = attributeindex.AllStrings, attributeindex.NewOrderedStringSet(ordering, limit.text)
+		test.domain, test.matches = termquery.AllStrings, termquery.NewOrderedStringSet(ordering, limit.text)
 	} else {
-		test.domain, test.matches = attributeindex.AllTimes, attributeindex.NewOrderedSet(ordering, limit.getTerm())
+		test.domain, test.matches = termquery.AllTimes, termquery.NewOrderedSet(ordering, limit.getTerm())
 	}
 	test.evaluate = func(value attributes.Value) outcome {
 		if isTime {
@@ -138,7 +138,7 @@ func buildElementTest(element constant, container ast.Expr) valueTest {
 	}
 	return valueTest{
 		operand:   operand{path: path},
-		isIndexed: true, domain: attributeindex.AllContainers, matches: attributeindex.NewTermSet(attributeindex.EncodeElement(element.getTerm())),
+		isIndexed: true, domain: termquery.AllContainers, matches: termquery.NewTermSet(termquery.EncodeElement(element.getTerm())),
 		evaluate: func(value attributes.Value) outcome { return findMember(value, &element) },
 	}
 }
@@ -169,7 +169,7 @@ func buildStringTest(call ast.CallExpr) valueTest {
 		return convertBool(testString(value.Bytes(), text))
 	}}
 	if call.FunctionName() == overloads.StartsWith {
-		test.isIndexed, test.domain, test.matches = true, attributeindex.AllStrings, attributeindex.NewPrefixSet(argument)
+		test.isIndexed, test.domain, test.matches = true, termquery.AllStrings, termquery.NewPrefixSet(argument)
 	}
 	return test
 }

@@ -8,7 +8,7 @@ import (
 	"cel.dev/cel-go/common/types/ref"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 type constantKind uint8
@@ -63,16 +63,16 @@ func getConstant(expression ast.Expr) constant {
 	return newConstant(expression.AsLiteral())
 }
 
-func (c *constant) getTerm() attributeindex.Term {
+func (c *constant) getTerm() termquery.Term {
 	switch c.kind {
 	case kindString:
-		return attributeindex.EncodeString(c.text)
+		return termquery.EncodeString(c.text)
 	case kindNumber:
-		return attributeindex.EncodeNumber(c.number)
+		return termquery.EncodeNumber(c.number)
 	case kindBool:
-		return attributeindex.EncodeBool(c.boolean)
+		return termquery.EncodeBool(c.boolean)
 	default:
-		return attributeindex.EncodeInstant(c.instant)
+		return termquery.EncodeInstant(c.instant)
 	}
 }
 
@@ -157,22 +157,22 @@ func (s *constantSet) containsConstant(c constant) bool {
 	}
 }
 
-func (s *constantSet) getTerms() attributeindex.TermSet {
-	terms := make([]attributeindex.Term, 0, len(s.texts)+len(s.numbers)+len(s.booleans)+len(s.instants))
+func (s *constantSet) getTerms() termquery.TermSet {
+	terms := make([]termquery.Term, 0, len(s.texts)+len(s.numbers)+len(s.booleans)+len(s.instants))
 	for text := range s.texts {
 		// A row with two terms of the set would not be selected.
 		if !s.containsInstant([]byte(text)) {
-			terms = append(terms, attributeindex.EncodeString(text))
+			terms = append(terms, termquery.EncodeString(text))
 		}
 	}
 	for number := range s.numbers {
-		terms = append(terms, attributeindex.EncodeNumber(number))
+		terms = append(terms, termquery.EncodeNumber(number))
 	}
 	for boolean := range s.booleans {
-		terms = append(terms, attributeindex.EncodeBool(boolean))
+		terms = append(terms, termquery.EncodeBool(boolean))
 	}
 	for instant := range s.instants {
-		terms = append(terms, attributeindex.EncodeInstant(instant))
+		terms = append(terms, termquery.EncodeInstant(instant))
 	}
-	return attributeindex.NewTermSet(terms...)
+	return termquery.NewTermSet(terms...)
 }

@@ -11,7 +11,7 @@ import (
 	"cel.dev/cel-go/common/types/traits"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -75,12 +75,12 @@ func (s *storedPath) lookupValue(encodedAttributes []byte) (_ attributes.Value, 
 }
 
 // selectStoredForms returns the union of selectColumn over the columns of the forms of o.
-func (p *planner) selectStoredForms(o operand, selectColumn func(columnName string) *attributeindex.Selector) *attributeindex.Selector {
+func (p *planner) selectStoredForms(o operand, selectColumn func(columnName string) *termquery.Selector) *termquery.Selector {
 	forms := newStoredPath(o.path)
 	selector := selectColumn(p.internColumnName(operand{path: forms.whole}))
 	p.isSelectorLoose = p.isSelectorLoose || selector == nil || forms.nested != nil
 	if forms.nested != nil {
-		return attributeindex.Union(selector, selectColumn(p.internColumnName(operand{path: forms.nested})))
+		return termquery.Union(selector, selectColumn(p.internColumnName(operand{path: forms.nested})))
 	}
 	return selector
 }

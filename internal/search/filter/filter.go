@@ -14,7 +14,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -159,7 +159,7 @@ func (c *compilation) compileUncached(ctx context.Context, expression string) (*
 func (f *Filter) GetExpression() string { return f.expression }
 
 // GetSelector returns a selector of at least the rows that match, or nil if an index cannot exclude any row.
-func (f *Filter) GetSelector() *attributeindex.Selector { return f.selector }
+func (f *Filter) GetSelector() *termquery.Selector { return f.selector }
 
 // IsSelectorExact reports whether every row that the selector selects matches.
 func (f *Filter) IsSelectorExact() bool { return f.isSelectorExact }

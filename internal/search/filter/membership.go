@@ -7,7 +7,7 @@ import (
 	"cel.dev/cel-go/common/operators"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 // membership is operand in [constants], operand == constant or, if isNegated is set, operand != constant.
@@ -67,10 +67,10 @@ func mergeMemberships(operands []ast.Expr, isNegated bool) (merged membership, o
 
 // buildTest follows CEL, in which values of different types are unequal.
 func (m membership) buildTest() valueTest {
-	test := valueTest{operand: m.operand, isNegated: m.isNegated, isIndexed: true, domain: attributeindex.AllValues}
+	test := valueTest{operand: m.operand, isNegated: m.isNegated, isIndexed: true, domain: termquery.AllValues}
 	if len(m.constants) == 1 {
 		only := &m.constants[0]
-		test.matches = attributeindex.NewTermSet(only.getTerm())
+		test.matches = termquery.NewTermSet(only.getTerm())
 		test.evaluate = func(value attributes.Value) outcome { return convertBool(only.equalsValue(value)) }
 	} else {
 		set := newConstantSet(m.constants)
@@ -78,7 +78,7 @@ func (m membership) buildTest() valueTest {
 		test.evaluate = func(value attributes.Value) outcome { return convertBool(set.containsValue(value)) }
 	}
 	if evaluate := test.evaluate; m.operand.isTimestamp {
-		test.domain = attributeindex.AllTimes
+		test.domain = termquery.AllTimes
 		test.evaluate = func(value attributes.Value) outcome {
 			if _, isTime := value.ParseTime(); !isTime {
 				return outcomeError

@@ -9,7 +9,7 @@ import (
 	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
 
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -35,9 +35,9 @@ func (o operand) isKey() bool { return o.path == nil }
 
 func (o operand) getColumnName() string {
 	if o.isKey() {
-		return attributeindex.KeyColumnName
+		return termquery.KeyColumnName
 	}
-	return attributeindex.GetColumnName(o.path)
+	return termquery.GetColumnName(o.path)
 }
 
 // convertConstant returns c as it compares with o. isValid is false if the comparison is a type error.

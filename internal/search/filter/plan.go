@@ -5,7 +5,7 @@ import (
 	"cel.dev/cel-go/common/operators"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 // maxTestCount bounds the work on one row. A constant list is one test.
@@ -40,7 +40,7 @@ type predicate func(key, encodedAttributes []byte) outcome
 type plan struct {
 	evaluate predicate
 	// selector selects at least the rows that have the expected outcome.
-	selector *attributeindex.Selector
+	selector *termquery.Selector
 }
 
 // planner builds plans from an expression that has not been type-checked. It must leave to cel-go every
@@ -96,8 +96,8 @@ func (p *planner) buildTestPlan(test valueTest, expected outcome) (result plan) 
 		if expected == outcomeFalse {
 			test.matches = test.domain.Xor(test.matches)
 		}
-		result.selector = p.selectStoredForms(test.operand, func(columnName string) *attributeindex.Selector {
-			return attributeindex.SelectTerms(columnName, test.matches)
+		result.selector = p.selectStoredForms(test.operand, func(columnName string) *termquery.Selector {
+			return termquery.SelectTerms(columnName, test.matches)
 		})
 	}
 	evaluate, path, ifAbsent := test.evaluate, newStoredPath(test.operand.path), convertBool(test.isFalseIfAbsent && expected == outcomeFalse)
@@ -124,9 +124,9 @@ func (p *planner) buildLogicalPlan(operands []ast.Expr, deciding, expected outco
 		case len(predicates) == 1:
 			result.selector = operandPlan.selector
 		case isUnion:
-			result.selector = attributeindex.Union(result.selector, operandPlan.selector)
+			result.selector = termquery.Union(result.selector, operandPlan.selector)
 		default:
-			result.selector = attributeindex.Intersect(result.selector, operandPlan.selector)
+			result.selector = termquery.Intersect(result.selector, operandPlan.selector)
 		}
 	}
 	for len(operands) > 0 && p.testCount <= maxTestCount {

@@ -5,7 +5,7 @@ import (
 	"cel.dev/cel-go/common/operators"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -55,7 +55,7 @@ func (p *planner) buildQuantifierPlan(q quantifier, expected outcome) plan {
 		return plan{}
 	}
 	p.testCount, p.memberTestCount = p.testCount+1, members.testCount
-	forms, selector := newStoredPath(path), p.selectStoredForms(operand{path: path}, func(columnName string) *attributeindex.Selector {
+	forms, selector := newStoredPath(path), p.selectStoredForms(operand{path: path}, func(columnName string) *termquery.Selector {
 		return selectByMembers(columnName, predicate, q.deciding, needsOneMember)
 	})
 	return plan{selector: selector, evaluate: func(_, encodedAttributes []byte) outcome {
@@ -160,7 +160,7 @@ func getMergedMembership(expression ast.Expr) (_ membership, isMembership bool) 
 
 // selectByMembers returns a selector of the containers in columnName in which one member, or none, gives predicate the
 // deciding outcome. It is nil unless those members are a list of constants.
-func selectByMembers(columnName string, predicate ast.Expr, deciding outcome, needsOneMember bool) (selector *attributeindex.Selector) {
+func selectByMembers(columnName string, predicate ast.Expr, deciding outcome, needsOneMember bool) (selector *termquery.Selector) {
 	for predicate.AsCall().FunctionName() == operators.LogicalNot {
 		predicate, deciding = predicate.AsCall().Args()[0], deciding.negateIf(true)
 	}
@@ -169,11 +169,11 @@ func selectByMembers(columnName string, predicate ast.Expr, deciding outcome, ne
 		return nil
 	}
 	for index := range m.constants {
-		terms, combine := attributeindex.NewTermSet(attributeindex.EncodeElement(m.constants[index].getTerm())), attributeindex.Union
+		terms, combine := termquery.NewTermSet(termquery.EncodeElement(m.constants[index].getTerm())), termquery.Union
 		if !needsOneMember {
-			terms, combine = attributeindex.AllContainers.Xor(terms), attributeindex.Intersect
+			terms, combine = termquery.AllContainers.Xor(terms), termquery.Intersect
 		}
-		if lookup := attributeindex.SelectTerms(columnName, terms); index == 0 {
+		if lookup := termquery.SelectTerms(columnName, terms); index == 0 {
 			selector = lookup
 		} else {
 			selector = combine(selector, lookup)

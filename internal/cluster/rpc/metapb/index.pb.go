@@ -193,7 +193,7 @@ func (x *Index) GetTermColumns() []*TermColumn {
 	return nil
 }
 
-// TermColumn is an attributeindex.Column.
+// TermColumn is an termquery.Column.
 type TermColumn struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

@@ -580,7 +580,7 @@ type Hit struct {
 	Attributes []byte                 `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// The stored bytes, with include_vector.
 	Vector []byte `protobuf:"bytes,4,opt,name=vector,proto3" json:"vector,omitempty"`
-	// With group_by: the attributeindex.Term of the row's value, or empty if the row belongs to no group.
+	// With group_by: the termquery.Term of the row's value, or empty if the row belongs to no group.
 	Group []byte `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
 	// With is_background: the row's position in its shard.
 	Position      uint64 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`

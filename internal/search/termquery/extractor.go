@@ -1,4 +1,4 @@
-package attributeindex
+package termquery
 
 import (
 	"strings"

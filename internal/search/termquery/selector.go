@@ -1,5 +1,5 @@
-// Package attributeindex encodes attribute values as ordered terms, and describes sets of rows by their terms.
-package attributeindex
+// Package termquery encodes attribute values as ordered terms, and describes sets of rows by their terms.
+package termquery
 
 import (
 	"cmp"
