@@ -29,6 +29,8 @@ type Config struct {
 	withheldTopic                                     *vectorset.Set
 	WithholdsTopic, hasSubjects, hasTerms             bool
 	HasAttributes, HasIndex, HasShoots, WritesNewKeys bool
+	HasColdFilters                                    bool
+	earlyFilterKinds                                  []string
 
 	Duration                                                      time.Duration
 	RowRate, SearchRate, ProbeRate                                float64

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -104,6 +105,17 @@ func (c *Config) drawFilter(random *rand.Rand) (checker.Filter, string) {
 		return kind.newZipfFilter(random), name
 	}
 	return kind.newFilter(random, c.FilterSelectivities[random.IntN(len(c.FilterSelectivities))]), name
+}
+
+// sendEarlyFilters makes the collection one that has been filtered since it was empty, so its terms are indexed as its rows arrive.
+func (t *target) sendEarlyFilters(ctx context.Context, config Config) error {
+	for _, name := range config.earlyFilterKinds {
+		expression := filterKinds[name].newFilter(rand.New(rand.NewPCG(config.Seed, 0)), filterKinds[name].minSelectivity).FormatExpression()
+		if _, err := t.client.CountByFilter(ctx, t.collection, expression); err != nil {
+			return fmt.Errorf("count with the filter %s: %w", expression, err)
+		}
+	}
+	return nil
 }
 
 func (c *Config) validateFilterKinds() error {

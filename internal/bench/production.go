@@ -15,6 +15,7 @@ func (c *Config) registerProductionFlags(flags *pflag.FlagSet) {
 	c.registerLoadFlags(flags)
 	c.registerPhaseFlags(flags)
 	flags.BoolVar(&c.WritesNewKeys, "new-keys", c.WritesNewKeys, "insert new keys, so that the collection grows, instead of overwriting the preloaded ones in turn")
+	flags.BoolVar(&c.HasColdFilters, "cold-filters", false, "send the first filter after the preload, so that the measurement includes the build of the term index")
 	flags.StringArrayVar(&c.Phases, "phase", nil,
 		"flags of one measurement, such as '--rows-per-s 0 --find-capacity'; repeat it for several measurements after one preload")
 }
@@ -62,7 +63,9 @@ func runProduction(ctx context.Context, config Config, progress io.Writer) (*Rep
 		}
 		phases = append(phases, phase)
 		targetConfig.ProbeRate, targetConfig.Duration = max(targetConfig.ProbeRate, phase.ProbeRate), max(targetConfig.Duration, phase.Duration)
-		targetConfig.addFilterAttributes(&phase)
+		if targetConfig.addFilterAttributes(&phase); phase.FilteredSearchFraction > 0 && !config.HasColdFilters {
+			targetConfig.earlyFilterKinds = append(targetConfig.earlyFilterKinds, phase.getFilterKindNames()...)
+		}
 	}
 	return useTarget(ctx, targetConfig, progress, func(t *target) (report *Report, err error) {
 		for index, phase := range phases {

@@ -80,6 +80,9 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 			return nil, err
 		}
 	}
+	if err := t.sendEarlyFilters(ctx, config); err != nil {
+		return nil, err
+	}
 	start := time.Now()
 	if err := t.preloadRows(ctx, config); err != nil {
 		return nil, fmt.Errorf("preload: %w", err)

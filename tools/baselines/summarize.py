@@ -18,7 +18,7 @@ ACTIVITY_PATTERNS = {
     "network": r"^net\.|internal/transport\.|runtime\.netpoll$|cluster/tcp",
     "disk": r"^os\.|^(syscall|golang.org/x/sys/unix)\.(Pwrite|Pread|Fdatasync|Fsync|Fallocate|Madvise|Mmap|Munmap)",
     "scheduler": r"^runtime\.(schedule|sysmon|futex)",
-    "filter": r"search/(filter|termquery)|format/attributes",
+    "filter": r"search/(filter|attributeindex|termquery)|termindex|termfile|format/attributes",
     "other": "",
 }
 
