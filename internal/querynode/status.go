@@ -72,7 +72,7 @@ func (n *queryNode) waitForShards(ctx context.Context, condition func(*servedSha
 
 // GetStatus implements querypb.QueryServer.
 func (n *queryNode) GetStatus(_ context.Context, request *querypb.GetStatusRequest) (*querypb.GetStatusResponse, error) {
-	response := &querypb.GetStatusResponse{KernelName: vector.GetKernelName()}
+	response := &querypb.GetStatusResponse{KernelName: vector.GetKernelName(), TermIndexErrors: map[uint64]string{}}
 	for loader := range n.getAssignment().iterateLoaders() {
 		if request.CollectionId == 0 || request.CollectionId == loader.schema.Id {
 			shardStatus := n.newShardStatus(loader.shard)
@@ -82,6 +82,9 @@ func (n *queryNode) GetStatus(_ context.Context, request *querypb.GetStatusReque
 	}
 	for collectionID, collection := range n.getAssignment() {
 		if request.CollectionId == 0 || request.CollectionId == collectionID {
+			if err := collection.indexes.terms.GetError(); err != nil {
+				response.TermIndexErrors[collectionID] = strings.ToValidUTF8(err.Error(), "?")
+			}
 			if indexStatus := collection.indexes.vectors.GetStatus(); indexStatus != nil {
 				indexStatus.TrainingRowCount = uint64(n.config.IndexTrainingRowCount)
 				response.Indexes = append(response.Indexes, indexStatus)

@@ -52,6 +52,8 @@ type Node struct {
 	LoadError string
 	// IndexErrors holds, by collection name, why a query node cannot build an index.
 	IndexErrors map[string]string
+	// TermIndexErrors is IndexErrors for the term index.
+	TermIndexErrors map[string]string
 }
 
 // Collection holds the observations of one collection.

@@ -183,6 +183,9 @@ func TestSingleProblems(t *testing.T) {
 		{"index error", "^node query-1 cannot build the index of collection b: no memory", Warning, func(c *testCluster) {
 			c.Collections[1].Index, c.getNode("query-1").IndexErrors = &veclogv1.Index{}, map[string]string{"a": "", "b": "no memory"}
 		}},
+		{"term index error", "^node query-1 cannot index the attributes of collection b: disk full.*read every row", Warning, func(c *testCluster) {
+			c.getNode("query-1").TermIndexErrors = map[string]string{"b": "disk full"}
+		}},
 		{"low recall", "^filtered searches of collection a have a recall of 0.900, below their target_recall of 0.99.*miss more", Warning,
 			setRecall(&veclogv1.RecallMeasurement{Recall: 0.9, TargetRecall: 0.99, IsBelowTarget: true})},
 		{"searches with a lower target", "", Warning, setRecall(&veclogv1.RecallMeasurement{Recall: 0.9, TargetRecall: 0.85})},

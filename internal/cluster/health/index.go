@@ -7,6 +7,12 @@ import (
 )
 
 func (d *diagnosis) addIndexImpacts(collection Collection) {
+	for _, node := range d.Nodes {
+		if message := node.TermIndexErrors[collection.Name]; message != "" {
+			d.addFault(node.Name, fmt.Sprintf("cannot index the attributes of collection %s: %s", collection.Name, message)).
+				addImpact(impact{description: "some of its filters on collection " + collection.Name + " may read every row, and are slower"})
+		}
+	}
 	index := collection.Index
 	if index == nil {
 		return

@@ -62,7 +62,8 @@ func (r *nodeReport) addToShards(shardsByCollection map[uint64][]shardReport) {
 }
 
 func (r *nodeReport) buildObservation(state *metastore.CatalogState) health.Node {
-	node := health.Node{Name: r.Name, Role: r.Role, HasLease: state.LiveNodes[r.Name], Error: r.Error, Report: r.observed, IndexErrors: map[string]string{}}
+	node := health.Node{Name: r.Name, Role: r.Role, HasLease: state.LiveNodes[r.Name], Error: r.Error, Report: r.observed}
+	node.IndexErrors, node.TermIndexErrors = map[string]string{}, map[string]string{}
 	for _, replica := range r.query.GetShards() {
 		if replica.LoadError != "" && node.LoadError == "" {
 			node.LoadError = fmt.Sprintf("shard %d of collection %s: %s", replica.Shard, state.Collections[replica.CollectionId].GetName(), replica.LoadError)
@@ -70,6 +71,9 @@ func (r *nodeReport) buildObservation(state *metastore.CatalogState) health.Node
 	}
 	for _, index := range r.query.GetIndexes() {
 		node.IndexErrors[state.Collections[index.CollectionId].GetName()] = index.Error
+	}
+	for collectionID, message := range r.query.GetTermIndexErrors() {
+		node.TermIndexErrors[state.Collections[collectionID].GetName()] = message
 	}
 	return node
 }

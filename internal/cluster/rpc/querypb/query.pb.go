@@ -1794,10 +1794,12 @@ type GetStatusResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []*ShardStatus         `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The distance kernel in use.
-	KernelName    string         `protobuf:"bytes,2,opt,name=kernel_name,json=kernelName,proto3" json:"kernel_name,omitempty"`
-	Indexes       []*IndexStatus `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KernelName string         `protobuf:"bytes,2,opt,name=kernel_name,json=kernelName,proto3" json:"kernel_name,omitempty"`
+	Indexes    []*IndexStatus `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// By collection ID, why the term index cannot serve some filters.
+	TermIndexErrors map[uint64]string `protobuf:"bytes,40,rep,name=term_index_errors,json=termIndexErrors,proto3" json:"term_index_errors,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1847,6 +1849,13 @@ func (x *GetStatusResponse) GetKernelName() string {
 func (x *GetStatusResponse) GetIndexes() []*IndexStatus {
 	if x != nil {
 		return x.Indexes
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetTermIndexErrors() map[uint64]string {
+	if x != nil {
+		return x.TermIndexErrors
 	}
 	return nil
 }
@@ -2441,12 +2450,16 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"load_error\x18\v \x01(\tR\tloadError\x12&\n" +
 	"\fstaleness_ns\x18\x0f \x01(\x03H\x00R\vstalenessNs\x88\x01\x01B\x0f\n" +
-	"\r_staleness_ns\"\x9c\x01\n" +
+	"\r_staleness_ns\"\xc2\x02\n" +
 	"\x11GetStatusResponse\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.veclog.query.ShardStatusR\x06shards\x12\x1f\n" +
 	"\vkernel_name\x18\x02 \x01(\tR\n" +
 	"kernelName\x123\n" +
-	"\aindexes\x18\x03 \x03(\v2\x19.veclog.query.IndexStatusR\aindexes\"\x85\x02\n" +
+	"\aindexes\x18\x03 \x03(\v2\x19.veclog.query.IndexStatusR\aindexes\x12`\n" +
+	"\x11term_index_errors\x18( \x03(\v24.veclog.query.GetStatusResponse.TermIndexErrorsEntryR\x0ftermIndexErrors\x1aB\n" +
+	"\x14TermIndexErrorsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x02\n" +
 	"\vIndexStatus\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x1f\n" +
 	"\vcodebook_id\x18\x02 \x01(\x06R\n" +
@@ -2515,7 +2528,7 @@ func file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_querypb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(SearchMethod)(0),           // 0: veclog.query.SearchMethod
 	(*Selection)(nil),           // 1: veclog.query.Selection
@@ -2548,7 +2561,8 @@ var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(*ExportShardResponse)(nil), // 28: veclog.query.ExportShardResponse
 	(*GetLoadRequest)(nil),      // 29: veclog.query.GetLoadRequest
 	(*GetLoadResponse)(nil),     // 30: veclog.query.GetLoadResponse
-	nil,                         // 31: veclog.query.GetLoadResponse.RunTimesNsEntry
+	nil,                         // 31: veclog.query.GetStatusResponse.TermIndexErrorsEntry
+	nil,                         // 32: veclog.query.GetLoadResponse.RunTimesNsEntry
 }
 var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	2,  // 0: veclog.query.Selection.probe_set:type_name -> veclog.query.ProbeSet
@@ -2575,33 +2589,34 @@ var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	3,  // 21: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
 	22, // 22: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
 	24, // 23: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
-	22, // 24: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
-	1,  // 25: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
-	13, // 26: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
-	31, // 27: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
-	4,  // 28: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	9,  // 29: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
-	12, // 30: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	19, // 31: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	16, // 32: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
-	27, // 33: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
-	21, // 34: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	25, // 35: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	29, // 36: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
-	6,  // 37: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	11, // 38: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
-	14, // 39: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	20, // 40: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	18, // 41: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
-	28, // 42: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
-	23, // 43: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	26, // 44: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	30, // 45: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
-	37, // [37:46] is the sub-list for method output_type
-	28, // [28:37] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	31, // 24: veclog.query.GetStatusResponse.term_index_errors:type_name -> veclog.query.GetStatusResponse.TermIndexErrorsEntry
+	22, // 25: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
+	1,  // 26: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
+	13, // 27: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
+	32, // 28: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
+	4,  // 29: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	9,  // 30: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
+	12, // 31: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	19, // 32: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	16, // 33: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
+	27, // 34: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	21, // 35: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	25, // 36: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	29, // 37: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
+	6,  // 38: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	11, // 39: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
+	14, // 40: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	20, // 41: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	18, // 42: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
+	28, // 43: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	23, // 44: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	26, // 45: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	30, // 46: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
+	38, // [38:47] is the sub-list for method output_type
+	29, // [29:38] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_querypb_query_proto_init() }
@@ -2617,7 +2632,7 @@ func file_internal_cluster_rpc_querypb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_querypb_query_proto_rawDesc), len(file_internal_cluster_rpc_querypb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
