@@ -25,8 +25,8 @@ const (
 	refusalReportDuration = time.Minute
 
 	// maxErasureDelay applies unless the collection's purge delay is shorter.
-	maxErasureDelay = time.Hour
-	maxMemtableAge  = 30 * time.Second
+	minErasureDelay, maxErasureDelay = time.Second, time.Hour
+	maxMemtableAge                   = 30 * time.Second
 	// Maintenance runs four times in an erasure delay, and at least once in maxMaintenanceInterval.
 	maxMaintenanceInterval = 5 * time.Second
 )
@@ -39,6 +39,7 @@ type Collection struct {
 	logger    *slog.Logger
 	ctx       context.Context
 	cancel    context.CancelFunc
+	startTime time.Time
 	// restored is closed once the columns of the previous process are in use.
 	restored chan struct{}
 	shards   []atomic.Pointer[Shard]
@@ -68,7 +69,7 @@ type columnSet struct {
 func (n *Node) StartCollection(ctx context.Context, schema *metapb.Collection, directory string, index *metapb.Index) *Collection {
 	c := &Collection{
 		node: n, id: schema.Id, directory: directory, logger: n.Logger.With("collection", schema.Name),
-		restored: make(chan struct{}), shards: make([]atomic.Pointer[Shard], schema.ShardCount),
+		startTime: time.Now(), restored: make(chan struct{}), shards: make([]atomic.Pointer[Shard], schema.ShardCount),
 	}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	c.sharing = task{collection: c, run: c.shareColumns}
@@ -133,7 +134,7 @@ func (c *Collection) IsBuilding() bool {
 // GetError returns why filters need full passes that no build will end, or nil.
 func (c *Collection) GetError() error {
 	for _, target := range c.getColumns() {
-		if last := cmp.Or(target.buildFailure.Load(), target.mergeFailure.Load()); last != nil {
+		if last := cmp.Or(target.builds.failure.Load(), target.merges[0].failure.Load(), target.merges[1].failure.Load()); last != nil {
 			return fmt.Errorf("indexing %.100s: %w", target.key, last.err)
 		}
 	}
@@ -146,7 +147,7 @@ func (c *Collection) GetError() error {
 func (c *Collection) getColumns() []*column { return c.columns.Load().all }
 
 func (c *Collection) getErasureDelay() time.Duration {
-	return cmp.Or(time.Duration(c.metadata.Load().GetPurgeDelayNs()), maxErasureDelay)
+	return max(cmp.Or(time.Duration(c.metadata.Load().GetPurgeDelayNs()), maxErasureDelay), minErasureDelay)
 }
 
 // useColumn notes a lookup. It returns nil if the column cannot be indexed.
@@ -253,8 +254,8 @@ func (c *Collection) maintainColumns(now time.Time) {
 	c.removeColumns(func(target *column) bool { return now.Sub(time.Unix(target.useTime.Load(), 0)) > maxIdleTime })
 	for _, target := range c.getColumns() {
 		target.freezeOldMemtable(now.Add(-min(maxMemtableAge, c.getErasureDelay()/2)))
-		target.merges.request()
-		if target.buildFailure.Load() != nil {
+		target.requestMerges()
+		if target.builds.failure.Load() != nil {
 			target.builds.request()
 		}
 	}

@@ -33,11 +33,10 @@ type column struct {
 	collection *Collection
 	key        termquery.Column
 	// useTime is the latest known lookup on any node, in Unix seconds.
-	useTime                 atomic.Int64
-	flushes, builds, merges task
-	isBuilding              atomic.Bool
-	// failure is nil unless the latest build or merge has failed.
-	buildFailure, mergeFailure atomic.Pointer[failure]
+	useTime         atomic.Int64
+	flushes, builds task
+	merges          [sizeClassCount]task
+	isBuilding      atomic.Bool
 
 	// mutex guards the fields below. Its holder does no I/O.
 	mutex  sync.Mutex
@@ -62,14 +61,17 @@ func newColumn(collection *Collection, key termquery.Column, useTime int64, segm
 	c := &column{collection: collection, key: key, layout: newLayout(segments, len(collection.shards)), generations: make([]uint64, len(collection.shards))}
 	c.useTime.Store(useTime)
 	c.flushes = task{collection: collection, run: c.flushMemtables}
-	c.builds = task{collection: collection, run: func() { c.runJobs(&c.buildFailure, "build", c.buildGaps) }}
-	c.merges = task{collection: collection, run: func() { c.runJobs(&c.mergeFailure, "merge", c.mergeNextSegments) }}
+	c.builds = task{collection: collection, run: func() { c.runJobs(&c.builds, c.buildGaps) }}
+	for sizeClass := range c.merges {
+		merges := &c.merges[sizeClass]
+		*merges = task{collection: collection, run: func() { c.runJobs(merges, func() (bool, error) { return c.mergeNextSegments(sizeClass) }) }}
+	}
 	return c
 }
 
 // runJobs calls runJob until it finds nothing to do. After a failure it does nothing for the retry delay.
-func (c *column) runJobs(lastFailure *atomic.Pointer[failure], operation string, runJob func() (hasWorked bool, _ error)) {
-	if last := lastFailure.Load(); last != nil && time.Since(last.time) < c.collection.node.retryDelay {
+func (c *column) runJobs(t *task, runJob func() (hasWorked bool, _ error)) {
+	if last := t.failure.Load(); last != nil && time.Since(last.time) < c.collection.node.retryDelay {
 		return
 	}
 	for c.collection.ctx.Err() == nil {
@@ -77,12 +79,12 @@ func (c *column) runJobs(lastFailure *atomic.Pointer[failure], operation string,
 		case errors.Is(err, ErrCorrupt):
 			c.dropCorruptSegments()
 		case err != nil:
-			if lastFailure.Swap(&failure{err, time.Now()}) == nil && c.collection.ctx.Err() == nil {
-				c.collection.logger.Warn("term index operation failed", "operation", operation, "column", c.key.String(), "error", err)
+			if t.failure.Swap(&failure{err, time.Now()}) == nil && c.collection.ctx.Err() == nil {
+				c.collection.logger.Warn("cannot write a term file", "column", c.key.String(), "error", err)
 			}
 			return
 		case !hasWorked:
-			lastFailure.Store(nil)
+			t.failure.Store(nil)
 			return
 		}
 	}
@@ -240,7 +242,7 @@ func (c *column) attachSegmentLocked(added *segment, minApplied, generations []u
 		}
 	}
 	c.setSegmentsLocked(append(segments, attachedSegment{added, states}))
-	c.merges.request()
+	c.requestMerges()
 }
 
 func (c *column) setSegmentsLocked(segments []attachedSegment) {

@@ -45,7 +45,6 @@ type fixture struct {
 	faults    faults.Injector
 	// configure changes each node before its collection starts.
 	configure func(*Node)
-	metadata  *metapb.Index
 
 	node       *Node
 	collection *Collection
@@ -74,6 +73,10 @@ func newFixture(t testing.TB, shardCount int, configure func(*Node)) *fixture {
 	return f
 }
 
+func newReplicaConfig() replica.Config {
+	return replica.Config{Space: testSpace, Allocator: heapAllocator{}, MinChunkSize: 4096, MaxChunkSize: 1 << 20, HashKey: xxhash.Sum64, ReportCorruption: func(error) {}}
+}
+
 func newLog() replicatest.Log { return replicatest.Log{Dimension: 1, FeatureVersion: feature.Latest} }
 
 func useSmallFiles(n *Node) { n.memtableRowCount, n.maxMergedRowCount = 16, 3000 }
@@ -95,7 +98,7 @@ func (f *fixture) startNode() {
 		f.configure(f.node)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	f.collection, f.cancel = f.node.StartCollection(ctx, f.schema, f.directory, f.metadata), cancel
+	f.collection, f.cancel = f.node.StartCollection(ctx, f.schema, f.directory, nil), cancel
 	for shardIndex, s := range f.shards {
 		s.index = f.collection.AddShard(uint32(shardIndex), s.acquireView)
 	}
@@ -155,7 +158,7 @@ func (f *fixture) loadSegments(s *testShard) (segments []*replica.Segment) {
 // loadShard replaces the shard's replica, as the loader does, and replays the log.
 func (f *fixture) loadShard(s *testShard) {
 	s.swapReplica(nil)
-	loaded := replica.New(replica.Config{Space: testSpace, Allocator: heapAllocator{}, MinChunkSize: 4096, MaxChunkSize: 1 << 20, HashKey: xxhash.Sum64})
+	loaded := replica.New(newReplicaConfig())
 	if s.manifest.Version > 0 {
 		loaded.Rebuild(s.manifest, f.loadSegments(s))
 	}
@@ -229,8 +232,16 @@ func (f *fixture) waitUntilIdle() {
 	for _, target := range f.collection.getColumns() {
 		<-target.flushes.request()
 		<-target.builds.request()
-		<-target.merges.request()
+		for sizeClass := range target.merges {
+			<-target.merges[sizeClass].request()
+		}
 	}
+}
+
+// auditSegments makes every audit due, and waits for them.
+func (f *fixture) auditSegments() {
+	f.node.sumSegments(func(s *segment) int64 { return s.auditTime.Swap(0) })()
+	f.waitUntilIdle()
 }
 
 // saveState seals all rows and stores them in files that the next start can use.

@@ -12,7 +12,8 @@ import (
 
 const (
 	// tierFanIn segments of one tier become a segment of the next (journal/term-index.md).
-	tierFanIn = 8
+	tierFanIn      = 8
+	sizeClassCount = 2
 	// A merge has at most maxMergedByteCount bytes of input, and at most tuning.maxMergedRowCount rows.
 	maxMergedByteCount = 2 << 30
 	// While shards load, merges wait unless there are more than maxLoadingSegmentCount segments. The load of a shard would
@@ -20,8 +21,9 @@ const (
 	maxLoadingSegmentCount = 64
 
 	// A segment is audited for dead rows after auditDelayPerRow for each of its rows, so that the rewrites take about 0.5% of a core.
-	auditDelayPerRow = 200 * time.Microsecond
-	minAuditDelay    = 30 * time.Second
+	// A short purge delay lowers that, to no less than minAuditDelayPerRow.
+	auditDelayPerRow    = 200 * time.Microsecond
+	minAuditDelayPerRow = 10 * time.Microsecond
 
 	droppedRow = math.MaxUint32
 )
@@ -54,20 +56,37 @@ func (t *tuning) chooseMerge(segments []attachedSegment) []attachedSegment {
 	return nil
 }
 
-// mergeNextSegments runs one merge of a tier, or else one audit.
-func (c *column) mergeNextSegments() (hasWorked bool, _ error) {
+// mergeNextSegments runs one merge of a tier, or else one audit, among the segments of sizeClass.
+func (c *column) mergeNextSegments(sizeClass int) (hasWorked bool, _ error) {
 	state, node := c.acquireState(), c.collection.node
 	defer state.release()
-	if inputs := node.chooseMerge(state.segments); inputs != nil && (len(state.segments) > maxLoadingSegmentCount || !c.collection.isLoading()) {
-		return true, c.collection.runWorker(node.mergeSlots, func(w *worker) error { return c.mergeSegments(w, inputs, state.generations) })
+	if len(state.segments) <= maxLoadingSegmentCount && c.collection.isLoading() {
+		return false, nil
 	}
-	for _, s := range state.segments {
-		auditDelay := min(max(time.Duration(s.GetIndexedRowCount())*auditDelayPerRow, minAuditDelay), c.collection.getErasureDelay())
+	segments := slices.DeleteFunc(slices.Clone(state.segments), func(s attachedSegment) bool { return node.getSizeClass(s.segment) != sizeClass })
+	if inputs := node.chooseMerge(segments); inputs != nil {
+		return true, c.collection.runWorker(node.mergeSlots[sizeClass], func(w *worker) error { return c.mergeSegments(w, inputs, state.generations) })
+	}
+	for _, s := range segments {
+		rowCount := time.Duration(s.GetIndexedRowCount())
+		auditDelay := max(min(max(rowCount*auditDelayPerRow, maxMemtableAge), c.collection.getErasureDelay()), rowCount*minAuditDelayPerRow)
 		if age := time.Since(time.Unix(0, s.auditTime.Load())); age < 0 || age >= auditDelay {
-			return true, c.collection.runWorker(node.mergeSlots, func(w *worker) error { return c.auditSegment(w, s, state.generations) })
+			return true, c.collection.runWorker(node.mergeSlots[sizeClass], func(w *worker) error { return c.auditSegment(w, s, state.generations) })
 		}
 	}
 	return false, nil
+}
+
+// getSizeClass separates the two lowest tiers from the others. Each class has its own merges, so the flushed segments do not
+// accumulate during a merge that takes a minute.
+func (t *tuning) getSizeClass(s *segment) int {
+	return int(convertBool(s.GetIndexedRowCount() >= int64(t.memtableRowCount)*tierFanIn*tierFanIn/2))
+}
+
+func (c *column) requestMerges() {
+	for sizeClass := range c.merges {
+		c.merges[sizeClass].request()
+	}
 }
 
 // auditSegment rewrites a segment that holds a dead row or is in memory, and verifies the file of any other. It is what erases the terms

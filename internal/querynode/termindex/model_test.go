@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
@@ -143,6 +142,8 @@ func (m *model) runStep(injectsFaults bool) {
 		m.sealShard(s, choice < 72)
 	case choice < 84:
 		m.collection.maintainColumns(time.Now().Add(time.Duration(m.random.IntN(2)) * maxSealWait))
+	case choice < 85:
+		m.auditSegments()
 	case choice < 88:
 		m.waitUntilIdle()
 	case choice < 92 && s.index == nil:
@@ -184,10 +185,6 @@ func TestLookupsEqualPlainEvaluation(t *testing.T) {
 					n.MemoryLimit = 1 << 20
 				}
 			})
-			if seed%2 == 0 {
-				m.metadata = &metapb.Index{PurgeDelayNs: int64(50 * time.Millisecond)}
-				m.collection.SetMetadata(m.metadata)
-			}
 			for range 500 {
 				m.runStep(seed >= 3)
 			}

@@ -55,9 +55,10 @@ type tuning struct {
 type Node struct {
 	Config
 	tuning
-	metrics                            metrics
-	flushSlots, buildSlots, mergeSlots *semaphore.Weighted
-	memoryByteCount, diskByteCount     atomic.Int64
+	metrics                        metrics
+	flushSlots, buildSlots         *semaphore.Weighted
+	mergeSlots                     [sizeClassCount]*semaphore.Weighted
+	memoryByteCount, diskByteCount atomic.Int64
 	// collections is a set of *Collection.
 	collections sync.Map
 }
@@ -72,8 +73,9 @@ type metrics struct {
 func NewNode(config Config) *Node {
 	workerCount := int64(config.BuildWorkerCount)
 	n := &Node{
-		Config: config, tuning: tuning{memtableRowCount: 16 << 10, maxMergedRowCount: 16_000_000, retryDelay: 5 * time.Second, minMaintenanceInterval: time.Second / 4},
-		flushSlots: semaphore.NewWeighted(max(workerCount/2, 2)), buildSlots: semaphore.NewWeighted(workerCount), mergeSlots: semaphore.NewWeighted(max(workerCount/2, 2)),
+		Config: config, tuning: tuning{memtableRowCount: 16 << 10, maxMergedRowCount: 16_000_000, retryDelay: 5 * time.Second},
+		flushSlots: semaphore.NewWeighted(max(workerCount/2, 2)), buildSlots: semaphore.NewWeighted(workerCount),
+		mergeSlots: [...]*semaphore.Weighted{semaphore.NewWeighted(max(workerCount/2, 2)), semaphore.NewWeighted(max(workerCount/4, 1))},
 	}
 	n.registerMetrics()
 	return n

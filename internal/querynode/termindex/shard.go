@@ -119,9 +119,10 @@ func (c *Collection) acquireView(shardIndex uint32) (view replica.View, exists b
 	return view, exists
 }
 
-// isLoading reports whether a shard has not been loaded yet.
+// isLoading reports whether a shard has not been loaded yet. It ignores one that takes so long that it may never load.
 func (c *Collection) isLoading() bool {
-	for index := range c.shards {
+	const maxLoadDuration = 10 * time.Minute
+	for index := 0; index < len(c.shards) && time.Since(c.startTime) < maxLoadDuration; index++ {
 		if s := c.shards[index].Load(); s != nil && s.checkpoint.Load() == math.MaxUint64 {
 			return true
 		}

@@ -3,6 +3,7 @@ package termindex
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -71,6 +72,8 @@ func (w *worker) releaseCore() {
 type task struct {
 	collection *Collection
 	run        func()
+	// failure is nil unless the latest run has reported one.
+	failure atomic.Pointer[failure]
 
 	mutex     sync.Mutex
 	isRunning bool
