@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
@@ -93,6 +94,7 @@ func (n *queryNode) buildAssignment(ctx context.Context, state *metastore.Catalo
 			role := liveindex.Role{IsLeader: n.isIndexLeader(state, collectionID), LiveMirrors: n.listLiveMirrors(state, collection)}
 			if role.IsLeader {
 				role.SetShardCount = countSetShards(state.Placements[collectionID].GetShards(), n.name)
+				role.HasOlderNodes = state.FeatureVersion < feature.Version5
 			}
 			collection.indexes.vectors.SetMetadata(state.Indexes[collectionID], role)
 			collection.indexes.terms.SetMetadata(state.Indexes[collectionID])

@@ -2,7 +2,6 @@ package liveindex
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"slices"
 	"time"
@@ -47,6 +46,13 @@ func awaitsCalibration(metadata *metapb.Index) bool {
 // getCalibration returns the calibration for a search of shardCount shards. It also uses those of an earlier codebook, because the
 // result depends mostly on the data.
 func getCalibration(metadata *metapb.Index, shardCount int) postings.Calibration {
+	calibration := getRowCalibration(metadata, shardCount)
+	calibration.ThresholdOffset += metadata.GetQueryThresholdIncrease()
+	return calibration
+}
+
+// getRowCalibration is getCalibration without the increase for the queries of users.
+func getRowCalibration(metadata *metapb.Index, shardCount int) postings.Calibration {
 	if !usesCalibration(metadata) {
 		return postings.Calibration{}
 	} else if metadata.Calibration == nil {
@@ -57,7 +63,8 @@ func getCalibration(metadata *metapb.Index, shardCount int) postings.Calibration
 	// lower and upper are the nearest calibrations on each side of shardCount, or both the nearest if one side has none.
 	lower, upper := metadata.Calibration, metadata.Calibration
 	if lower.ShardCount == 0 {
-		return decodeCalibration(lower)
+		// A release before feature version 5 has measured this for another stopping rule. It shows only whether the data is hard.
+		return postings.Calibration{ThresholdOffset: min(max(lower.ThresholdOffset/2, 0), 1)}
 	}
 	for _, other := range metadata.OtherCalibrations {
 		count, lowerCount, upperCount := int(other.ShardCount), int(lower.ShardCount), int(upper.ShardCount)
@@ -105,20 +112,20 @@ func (s calibrationState) isCurrent(calibration *metapb.Calibration) bool {
 }
 
 // chooseShardCount returns the number of shards to calibrate next, or 0. It repeats a calibration only if canRepeat is set, and the oldest first.
-func (s calibrationState) chooseShardCount(metadata *metapb.Index, canRepeat bool) (shardCount int, isRepeated bool) {
+func (s calibrationState) chooseShardCount(metadata *metapb.Index, canRepeat bool) (shardCount int) {
 	if awaitsCalibration(metadata) || metadata.Calibration.ShardCount == 0 {
-		return s.setShardCount, false
+		return s.setShardCount
 	}
 	calibrations, oldestPosition := append([]*metapb.Calibration{metadata.Calibration}, metadata.OtherCalibrations...), uint64(math.MaxUint64)
 	for _, count := range s.listNeededShardCounts() {
 		index := slices.IndexFunc(calibrations, func(c *metapb.Calibration) bool { return c.CodebookId == s.codebookID && coversShardCount(c, count) })
 		if index < 0 {
-			return count, false
+			return count
 		} else if found := calibrations[index]; canRepeat && !s.isCurrent(found) && found.FirstShardPosition < oldestPosition {
 			shardCount, oldestPosition = count, found.FirstShardPosition
 		}
 	}
-	return shardCount, true
+	return shardCount
 }
 
 // storeCalibration keeps the calibration of a former placement while it is current, because that placement can return.
@@ -135,28 +142,39 @@ func (s calibrationState) storeCalibration(index *metapb.Index, measured *metapb
 
 // maintainCalibrations runs one calibration at a time, so any node can take over between two of them.
 func (g *codebookLists) maintainCalibrations() {
-	c, repeatTime := g.collection, time.Now().Add(minMeasurementDelay)
+	c, repeatTime, sampleTime := g.collection, time.Now().Add(minMeasurementDelay), time.Time{}
+	defer g.querySample.takeVectors(false)
 	for wait.Sleep(g.ctx, calibrationCheckInterval) == nil {
 		metadata, role, startTime := c.metadata.Load(), c.role.Load(), time.Now()
 		shardIndexes := g.listMeasuredShards(metadata)
+		// Nodes of the previous release need the calibration of their own stopping rule.
+		if role.HasOlderNodes && !awaitsCalibration(metadata) {
+			shardIndexes = nil
+		}
+		queries := g.querySample.takeVectors(len(shardIndexes) > 0 && !awaitsCalibration(metadata) && startTime.After(sampleTime))
 		if len(shardIndexes) == 0 {
 			continue
 		}
 		// While shards move, the sets are fragments of those that were calibrated last.
 		state := calibrationState{codebookID: g.id, setShardCount: cmp.Or(role.SetShardCount, min(int(metadata.Calibration.GetShardCount()), len(c.listShards())), len(c.listShards()))}
 		state.position, state.rowCount = c.getFirstShardSize()
-		shardCount, isRepeated := state.chooseShardCount(metadata, startTime.After(repeatTime))
+		// Searches are costly until the first calibration, so that takes one core beyond the idle ones. The others take one idle core.
+		workers := c.getBuildWorkers(c.extensionSlot)
+		if !awaitsCalibration(metadata) {
+			workers = c.getBuildWorkers(nil)
+			workers.Count = 1
+		}
+		if queries != nil {
+			if err := g.calibrateQueries(queries, shardIndexes[:min(state.setShardCount, len(shardIndexes))], state.setShardCount, workers); err != nil && g.ctx.Err() == nil {
+				c.logger.Warn("cannot calibrate the index on sampled queries", "error", err)
+			}
+			sampleTime = getNextMeasurementTime(time.Since(startTime))
+			continue
+		}
+		shardCount := state.chooseShardCount(metadata, startTime.After(repeatTime))
 		// A shard that cannot be loaded must not prevent the calibration, but far fewer shards would not stand for shardCount.
 		if shardCount == 0 || shardCount >= 2*len(shardIndexes) {
 			continue
-		}
-		workers := c.getBuildWorkers(nil)
-		if !isRepeated {
-			// This takes one core beyond the idle ones.
-			workers = c.getBuildWorkers(c.extensionSlot)
-		}
-		if !awaitsCalibration(metadata) {
-			workers.Count = 1
 		}
 		err := g.calibrateIndex(shardIndexes[:min(shardCount, len(shardIndexes))], shardCount, state, workers)
 		duration := time.Since(startTime)
@@ -180,7 +198,7 @@ func haveEqualCalibrations(left, right *metapb.Index) bool {
 // calibrateIndex measures shardIndexes, and stores the result for shardCount.
 func (g *codebookLists) calibrateIndex(shardIndexes []uint32, shardCount int, state calibrationState, workers parallel.Workers) error {
 	c, startTime := g.collection, time.Now()
-	measured, err := g.measureCalibration(g.ctx, shardIndexes, workers)
+	measured, err := g.measureCalibration(shardIndexes, workers)
 	if err != nil {
 		return err
 	}
@@ -194,16 +212,18 @@ func (g *codebookLists) calibrateIndex(shardIndexes []uint32, shardCount int, st
 	})
 }
 
-func (g *codebookLists) measureCalibration(ctx context.Context, shardIndexes []uint32, workers parallel.Workers) (postings.Calibration, error) {
-	c := g.collection
-	// The calibrator takes the first hit of a row to be that row, so the rows come from the searched shards.
-	rows, err := g.sampleVectors(ctx, shardIndexes, postings.CalibrationQueryCount)
-	if err != nil || len(rows) == 0 {
+func (g *codebookLists) measureCalibration(shardIndexes []uint32, workers parallel.Workers) (postings.Calibration, error) {
+	rows, err := g.sampleVectors(g.ctx, shardIndexes, postings.CalibrationQueryCount)
+	if err != nil {
 		return postings.Calibration{}, err
 	}
-	calibrator := postings.NewCalibrator(c.space, rows, float64(len(shardIndexes))/float64(c.schema.ShardCount))
-	err = g.runMeasuredSearches(ctx, shardIndexes, workers, postings.CalibrationQueryCount, func(searcher *postings.Searcher, views postings.Views, index int) error {
-		return calibrator.MeasureQuery(ctx, searcher, views, index)
-	})
+	calibrator := postings.NewRowCalibrator(float64(len(shardIndexes)) / float64(g.collection.schema.ShardCount))
+	err = g.runCalibrator(calibrator, rows[:min(len(rows), postings.CalibrationQueryCount)], shardIndexes, workers)
 	return calibrator.GetCalibration(), err
+}
+
+func (g *codebookLists) runCalibrator(calibrator *postings.Calibrator, vectors [][]float32, shardIndexes []uint32, workers parallel.Workers) error {
+	return g.runMeasuredSearches(g.ctx, shardIndexes, workers, len(vectors), func(searcher *postings.Searcher, views postings.Views, index int) error {
+		return calibrator.MeasureQuery(g.ctx, searcher, views, vectors[index])
+	})
 }

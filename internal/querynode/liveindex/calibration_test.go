@@ -81,7 +81,7 @@ func TestSmallerMirrorSetsAreCalibratedBeforeAScaleOut(t *testing.T) {
 	} {
 		index.Codebook.Id = step.state.codebookID
 		runCalibrations := func(canRepeat bool) (shardCounts []int) {
-			for count, _ := step.state.chooseShardCount(index, canRepeat); count > 0 && len(shardCounts) < 10; count, _ = step.state.chooseShardCount(index, canRepeat) {
+			for count := step.state.chooseShardCount(index, canRepeat); count > 0 && len(shardCounts) < 10; count = step.state.chooseShardCount(index, canRepeat) {
 				step.state.storeCalibration(index, &metapb.Calibration{CodebookId: step.state.codebookID, FirstShardPosition: step.state.position, ShardCount: uint32(count)})
 				require.False(t, awaitsCalibration(index), step.name)
 				shardCounts = append(shardCounts, count)
@@ -108,5 +108,5 @@ func TestSearchUsesTheCalibrationOfItsShardCount(t *testing.T) {
 	}
 	// A leader of an earlier release replaces only this calibration.
 	index.Calibration = &metapb.Calibration{ThresholdOffset: 2}
-	require.Equal(t, 2.0, getCalibration(index, 4).ThresholdOffset)
+	require.Equal(t, 1.0, getCalibration(index, 4).ThresholdOffset)
 }

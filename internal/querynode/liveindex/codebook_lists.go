@@ -53,9 +53,10 @@ type codebookLists struct {
 	// interruptMaintenance ends the context of the current round of maintainLists.
 	interruptMaintenance atomic.Pointer[context.CancelFunc]
 
-	ctx    context.Context
-	cancel context.CancelFunc
-	tasks  sync.WaitGroup
+	ctx         context.Context
+	cancel      context.CancelFunc
+	tasks       sync.WaitGroup
+	querySample querySample
 
 	// Only maintainLists uses these fields.
 	previousRowCount int64

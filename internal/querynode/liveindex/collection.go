@@ -51,6 +51,8 @@ type Role struct {
 	LiveMirrors []string
 	// SetShardCount is the number of shards in a mirror set of the leader. It is 0 on other nodes, and while shards move.
 	SetShardCount int
+	// HasOlderNodes is set while the feature version is below 5.
+	HasOlderNodes bool
 }
 
 // Collection is the index of one collection on one node. It has lists for at most two base codebooks: the one that

@@ -17,7 +17,7 @@ import (
 const (
 	// A repeated measurement waits minMeasurementDelay, and measurementDelayRatio times as long as the last one took.
 	minMeasurementDelay   = time.Minute
-	measurementDelayRatio = 30
+	measurementDelayRatio = 100
 	// timeSliceQueryCount queries share one set of views.
 	timeSliceQueryCount = 4
 )

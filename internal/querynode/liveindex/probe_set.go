@@ -11,13 +11,18 @@ import (
 // maxPlannedListCount limits a querypb.ProbeSet to 32 KiB. Each node orders any further lists itself.
 const maxPlannedListCount = 4096
 
-func (l *layerSet) listIDs() []uint64 { return append([]uint64{l.id}, l.extensionIDs...) }
+// estimateVersion changes with the meaning of an estimate, so that no node follows the probe set of a release with another.
+const estimateVersion = 5
+
+func (l *layerSet) listIDs() []uint64 {
+	return slices.Concat([]uint64{l.id}, l.extensionIDs, []uint64{estimateVersion})
+}
 
 // ExportProbeSet returns the probe set with which other nodes repeat the extent of the latest result.
 func (s *Search) ExportProbeSet() *querypb.ProbeSet {
 	extent, route := s.searcher.GetExtent(), s.searcher.GetRoute(maxPlannedListCount)
 	probeSet := &querypb.ProbeSet{
-		CodebookIds: s.layers.listIDs(), ProbeCounts: []uint32{uint32(extent.ProbeCount)}, MaxEstimates: []float32{extent.MaxEstimate},
+		CodebookIds: s.layers.listIDs(), ProbeCounts: []uint32{uint32(extent.ProbeCount)}, MaxEstimates: []float32{extent.MaxEstimate}, ScanSlack: extent.ScanSlack,
 		Lists: make([]uint32, len(route.Probes)), ListDistances: make([]float32, len(route.Probes)),
 	}
 	for index, probe := range route.Probes {
@@ -38,5 +43,5 @@ func (s *Search) ImportProbeSet(probeSet *querypb.ProbeSet, query *postings.Quer
 	for index, list := range probeSet.Lists {
 		query.Route.Probes[index] = ivf.Probe{List: list, Distance: probeSet.ListDistances[index]}
 	}
-	query.Extent = &postings.Extent{ProbeCount: int(probeSet.ProbeCounts[0]), MaxEstimate: probeSet.MaxEstimates[0]}
+	query.Extent = &postings.Extent{ProbeCount: int(probeSet.ProbeCounts[0]), MaxEstimate: probeSet.MaxEstimates[0], ScanSlack: probeSet.ScanSlack}
 }

@@ -145,6 +145,7 @@ func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings
 		return postings.Result{}, false, nil
 	}
 	s.counted = postings.Result{}
+	s.layers.querySample.addVector(query.Vector)
 	result, isAnswered, err := s.recordResult(s.searcher.Search(ctx, s.searcher.views, s.completeQuery(query)))
 	if isAnswered {
 		s.layers.collection.metrics.searches.Inc()

@@ -57,6 +57,6 @@ func TestSearchesAssumeTheHardestDataUntilTheFirstCalibration(t *testing.T) {
 		search.FinishViews()
 		return search.completeQuery(postings.Query{}).Calibration.ThresholdOffset
 	}
-	require.Equal(t, 6.0, getThresholdOffset(nil))
-	require.Equal(t, -1.0, getThresholdOffset(&metapb.Calibration{CodebookId: 1, ThresholdOffset: -1}))
+	require.Equal(t, postings.GetHardestCalibration().ThresholdOffset, getThresholdOffset(nil))
+	require.Equal(t, -1.0, getThresholdOffset(&metapb.Calibration{CodebookId: 1, ShardCount: 1, ThresholdOffset: -1}))
 }

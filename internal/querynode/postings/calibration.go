@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -12,36 +11,40 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
-// journal/index-calibration.md has the measurements behind these.
+// journal/list-stopping-rule.md has the measurements behind these.
 const (
 	// ReferenceTargetRecall is the target of the searches that measure an index.
 	ReferenceTargetRecall = 1 - referenceMissRate
-	// CalibrationQueryCount queries make a calibration.
-	CalibrationQueryCount = 2048
-	// A query is searched at each multiple of thresholdOffsetStep from minThresholdOffset on. Its result at referenceMargin above the threshold offset so far
-	// stands for the exact one. The margin is large because on some data the misses fall only slowly.
-	minThresholdOffset, maxThresholdOffset, thresholdOffsetStep = -2.0, 6.0, 0.5
-	referenceMargin                                             = 5.0
-	thresholdOffsetLevelCount                                   = int((maxThresholdOffset-minThresholdOffset)/thresholdOffsetStep) + 1
-	// Each kind of query may miss maxMissRate of its neighbors. The rest of referenceMissRate is for rescoring, filters and sampling errors.
-	maxMissRate = 0.025
-	// A query that misses a row with minDuplicateCount near-duplicates loses most of its hits, so it may miss only maxDuplicateMissRate of
-	// such rows. So few misses are too noisy to count, but they fall e times while the threshold offset grows by missRateSlope.
-	minDuplicateCount, maxDuplicateMissRate = 5, 0.007
-	missRateSlope                           = 0.9
-	// That extrapolation ends at maxExtrapolatedThresholdOffset, which suffices for held-out queries of every measured set.
-	maxExtrapolatedThresholdOffset = 1.4
-	// Fewer than minMeasuredQueryCount queries of a kind do not justify a negative threshold offset.
+	// CalibrationQueryCount rows make a calibration.
+	CalibrationQueryCount = 1024
+	// A query is searched at each multiple of thresholdOffsetStep above the lowest offset. Its result at referenceMargin above the
+	// threshold offset so far stands for the exact one, although it still has about a tenth of the misses.
+	minThresholdOffset, maxThresholdOffset, thresholdOffsetStep = -1.25, 2.75, 0.5
+	referenceMargin                                             = 2.0
+	// The queries of users raise the offset of the rows by at most maxQueryIncrease.
+	maxQueryIncrease = 1.5
+	// A poor search misses most of its neighbors, and is judged by at least minPoorHitCount hits. So few searches may be poor that
+	// their count would be noise, so the offset is extrapolated from that for countablePoorRate.
+	minPoorHitCount, countablePoorRate = 5, 0.02
+	// Fewer than minMeasuredQueryCount queries do not justify a change of the offset.
 	minMeasuredQueryCount = 64
-	// A mixed query is made of mixedRowCount rows.
-	mixedRowCount = 8
-	// The near-duplicates of a row lie within duplicateRadius of the way from it to the median list sample.
+	// The near-duplicates of a row lie within duplicateRadius of the way from it to the best rows of its other lists.
 	duplicateRadius = 0.5
 	// maxCalibrationCandidateCount ends a query among identical vectors.
 	maxCalibrationCandidateCount = 8192
-	// usualProbeQuantile of the held-out rows scan at most UsualProbeCount lists. The threshold offset rises to at least unusualThresholdOffset at maxProbeCountRatio times that.
-	usualProbeQuantile, maxProbeCountRatio = 0.8, 8
-	unusualThresholdOffset                 = 0.5
+	// usualProbeQuantile of the rows scan at most UsualProbeCount lists. The threshold offset rises to unusualThresholdOffset at maxProbeCountRatio times that.
+	usualProbeQuantile, maxProbeCountRatio = 0.8, 4
+	unusualThresholdOffset                 = 0.1
+)
+
+// missLimits holds the share of the neighbors that the scanned lists may lack, and the share of the searches that may be poor.
+// The rest of referenceMissRate, and of the 1% of poor searches, is for rescoring and sampling errors.
+type missLimits struct{ missRate, poorRate float64 }
+
+var (
+	// rowLimits also leave room for filters and for queries of other kinds.
+	rowLimits   = missLimits{0.022, 0.005}
+	queryLimits = missLimits{0.03, 0.007}
 )
 
 // Calibration adapts the rule that ends the scan of lists to a collection. The zero value suits most data.
@@ -62,147 +65,95 @@ func (c Calibration) Interpolate(other Calibration, weight float64) Calibration 
 	}
 }
 
-// getThresholdOffset is higher for a search that needs far more lists than the measured ones, such as one whose filter excludes the nearest
-// lists. A query of a new topic has its own recall adjustment, so it only loses a negative threshold offset.
-func (c Calibration) getThresholdOffset(probeCount int, isNewTopic bool) float64 {
+// getThresholdOffset is higher for a search that needs far more lists than the measured ones, such as one of a new topic, or one whose
+// filter excludes the nearest lists.
+func (c Calibration) getThresholdOffset(probeCount int) float64 {
 	if c.UsualProbeCount == 0 || probeCount <= c.UsualProbeCount {
 		return c.ThresholdOffset
 	}
-	limit := max(c.ThresholdOffset, unusualThresholdOffset)
-	if isNewTopic {
-		limit = max(c.ThresholdOffset, 0)
-	}
-	weight := math.Log(float64(probeCount)/float64(c.UsualProbeCount)) / math.Log(maxProbeCountRatio)
-	return min(c.ThresholdOffset+float64(weight*max(unusualThresholdOffset-c.ThresholdOffset, 0)), limit)
+	weight := min(math.Log(float64(probeCount)/float64(c.UsualProbeCount))/math.Log(maxProbeCountRatio), 1)
+	return c.ThresholdOffset + float64(weight*max(unusualThresholdOffset-c.ThresholdOffset, 0))
 }
 
-// Calibrator finds the lowest threshold offset at which searches reach the default target. A stored row would be too easy a query, because
-// its near-duplicates share its lists. Half of the queries are therefore rows whose near-duplicates are held out, and the others mix
-// several rows, which resembles a query from another distribution. It is safe for concurrent use.
+// Calibrator finds the lowest threshold offset at which one kind of query reaches the default target. It is safe for concurrent use.
 type Calibrator struct {
-	space    vector.Space
-	rows     [][]float32
-	mean     []float32
 	rowShare float64
+	// lowest is the calibration of level 0, and fallback the result of too few queries.
+	lowest, fallback Calibration
+	limits           missLimits
+	isHeldOut        bool
 
-	mutex          sync.Mutex
-	heldOut, mixed missStatistics
-	probeCounts    [thresholdOffsetLevelCount][]int
-	// duplicatedRowCount of sampledRowCount rows have minDuplicateCount near-duplicates.
-	sampledRowCount, duplicatedRowCount int
+	mutex      sync.Mutex
+	queryCount int
+	// These are indexed by level. Each level adds thresholdOffsetStep to the offset.
+	missRateSums, poorCounts []float64
+	probeCounts              [][]int
 }
 
-// missStatistics has a sum over the queries for each threshold offset level.
-type missStatistics struct {
-	queryCount   int
-	missRateSums [thresholdOffsetLevelCount]float64
+// NewRowCalibrator returns a calibrator whose queries are stored rows. Those would be too easy, because their near-duplicates share their
+// lists, so it holds the near-duplicates out. The searched views hold rowShare of the collection.
+func NewRowCalibrator(rowShare float64) *Calibrator {
+	c := &Calibrator{rowShare: rowShare, lowest: Calibration{minThresholdOffset, math.MaxInt}, limits: rowLimits, isHeldOut: true}
+	return c.allocateLevels(maxThresholdOffset - minThresholdOffset)
 }
 
-// NewCalibrator keeps and modifies rows, a uniform sample that is not empty. The searched views hold rowShare of the collection.
-func NewCalibrator(space vector.Space, rows [][]float32, rowShare float64) *Calibrator {
-	c := &Calibrator{space: space, rows: rows, mean: make([]float32, space.Dimension), rowShare: rowShare}
-	for _, row := range rows {
-		scale := float32(1)
-		if space.Metric == vector.Cosine {
-			scale = float32(1 / math.Sqrt(vector.ComputeWideSquaredNorm(row)))
-		}
-		for index := range row {
-			row[index] *= scale
-			c.mean[index] += row[index] / float32(len(rows))
-		}
-	}
+// NewQueryCalibrator returns a calibrator for the queries of users, which can only raise the offset of rowCalibration.
+func NewQueryCalibrator(rowShare float64, rowCalibration Calibration) *Calibrator {
+	c := &Calibrator{rowShare: rowShare, lowest: rowCalibration, fallback: rowCalibration, limits: queryLimits}
+	return c.allocateLevels(maxQueryIncrease)
+}
+
+func (c *Calibrator) allocateLevels(offsetRange float64) *Calibrator {
+	levelCount := int(offsetRange/thresholdOffsetStep) + 1
+	c.missRateSums, c.poorCounts, c.probeCounts = make([]float64, levelCount), make([]float64, levelCount), make([][]int, levelCount)
 	return c
 }
 
-// MeasureQuery takes an index below CalibrationQueryCount, and the views that Searcher.Search needs.
-func (c *Calibrator) MeasureQuery(ctx context.Context, searcher *Searcher, views Views, index int) error {
+// MeasureQuery deepens one search through the levels. It takes the views that Searcher.Search needs.
+func (c *Calibrator) MeasureQuery(ctx context.Context, searcher *Searcher, views Views, values []float32) error {
 	defer searcher.Reset()
-	values, statistics := c.rows[index/2%len(c.rows)], &c.heldOut
-	if index%2 == 1 {
-		values, statistics = c.mixRows(rand.New(rand.NewPCG(uint64(index), 0))), &c.mixed
-	}
-	values, err := c.space.RoundQuery(values)
-	if isValid := err == nil; !isValid {
-		return nil
-	}
 	query := &Query{
-		Vector: values, TopK: minJudgedHitCount, TargetRecall: ReferenceTargetRecall,
-		Calibration: Calibration{ThresholdOffset: minThresholdOffset}, MaxCandidateCount: maxCalibrationCandidateCount, isCalibrating: true,
+		Vector: values, TopK: minJudgedHitCount, TargetRecall: ReferenceTargetRecall, HitShare: c.rowShare,
+		Calibration: c.lowest, MaxCandidateCount: maxCalibrationCandidateCount, isCalibrating: true,
 	}
-	if statistics == &c.heldOut {
-		err = c.holdOutNearDuplicates(ctx, searcher, views, query)
-	} else {
-		query.Calibration.UsualProbeCount = c.GetCalibration().UsualProbeCount
+	if c.isHeldOut {
+		query.heldOutRange = new(estimateRange)
 	}
-	if query.HitShare = c.rowShare; err == nil {
-		err = c.measureMisses(ctx, searcher, views, query, statistics)
+	c.mutex.Lock()
+	referenceOffset := c.findThresholdOffset() + referenceMargin
+	c.mutex.Unlock()
+	var results []Result
+	result, err := searcher.Search(ctx, views, query)
+	for ; err == nil && query.Calibration.ThresholdOffset < referenceOffset; result, err = searcher.Deepen(ctx, query) {
+		result.Hits = slices.Clone(result.Hits)
+		results, query.Calibration.ThresholdOffset = append(results, result), query.Calibration.ThresholdOffset+thresholdOffsetStep
 	}
 	if errors.Is(err, ErrTooManyCandidates) {
 		return nil
 	}
+	// Any hits among identical vectors are correct, which says nothing about other queries.
+	if err == nil && len(results[0].Hits) == query.TopK && result.Hits[0].Distance < result.Hits[query.TopK-1].Distance {
+		c.addResults(query, results, result.Hits)
+	}
 	return err
 }
 
-// mixRows returns a vector with the mean and the covariance of the rows.
-func (c *Calibrator) mixRows(random *rand.Rand) []float32 {
-	mixed := slices.Clone(c.mean)
-	for range mixedRowCount {
-		for index, value := range c.rows[random.IntN(len(c.rows))] {
-			mixed[index] += (value - c.mean[index]) / float32(math.Sqrt(mixedRowCount))
-		}
-	}
-	return mixed
-}
-
-// holdOutNearDuplicates counts them, and sets query.Accept.
-func (c *Calibrator) holdOutNearDuplicates(ctx context.Context, searcher *Searcher, views Views, query *Query) error {
-	result, err := searcher.Search(ctx, views, query)
-	samples := searcher.sampler.samples
-	if err != nil || len(samples) == 0 {
-		return err
-	}
-	ownDistance := result.Hits[0].Distance
-	radius := ownDistance + duplicateRadius*(samples[len(samples)/2].estimate-ownDistance)
-	vectors, distances := make([][]byte, 1), make([]float32, 1)
-	query.Accept = func(row replica.StoredRow) bool {
-		vectors[0] = row.GetStoredVector()
-		searcher.computeDistances(query.Vector, vectors, distances)
-		return distances[0] > radius
-	}
+// addResults takes the result of each of the first levels.
+func (c *Calibrator) addResults(query *Query, results []Result, expected []replica.Hit) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.sampledRowCount++; result.Hits[min(int(math.Ceil(minDuplicateCount*c.rowShare)), len(result.Hits)-1)].Distance <= radius {
-		c.duplicatedRowCount++
-	}
-	return nil
-}
-
-// measureMisses deepens one search through the threshold offset levels.
-func (c *Calibrator) measureMisses(ctx context.Context, searcher *Searcher, views Views, query *Query, statistics *missStatistics) error {
-	referenceThresholdOffset := c.findThresholdOffset() + referenceMargin
-	var results []Result
-	result, err := searcher.Search(ctx, views, query)
-	for ; err == nil && query.Calibration.ThresholdOffset < referenceThresholdOffset; result, err = searcher.Deepen(ctx, query) {
-		result.Hits = slices.Clone(result.Hits)
-		results, query.Calibration.ThresholdOffset = append(results, result), query.Calibration.ThresholdOffset+thresholdOffsetStep
-	}
-	if err != nil || len(results[0].Hits) < query.TopK {
-		return err
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	statistics.queryCount++
+	c.queryCount++
 	// Only these hits outlast a merge with those of the other shards. The later ones can be far easier to find.
 	meanMergedCount := float64(query.TopK) * c.rowShare
-	mergedCount := max(int(meanMergedCount), 1)
-	for level, shallow := range results[:min(len(results), thresholdOffsetLevelCount)] {
+	mergedCount, judgedCount := max(int(meanMergedCount), 1), max(query.countPossibleHits(query.TopK), minPoorHitCount)
+	for level, result := range results[:min(len(results), len(c.missRateSums))] {
 		// If only some first hits outlast the merge, all misses may be among those.
-		statistics.missRateSums[level] += float64(countMisses(shallow.Hits[:mergedCount], result.Hits[:mergedCount])) / min(float64(mergedCount), meanMergedCount)
-		if statistics == &c.heldOut {
-			c.probeCounts[level] = append(c.probeCounts[level], shallow.ProbeCount)
+		c.missRateSums[level] += float64(countMisses(result.Hits[:mergedCount], expected[:mergedCount])) / min(float64(mergedCount), meanMergedCount)
+		if 2*countMisses(result.Hits[:judgedCount], expected[:judgedCount]) > judgedCount {
+			c.poorCounts[level]++
 		}
+		c.probeCounts[level] = append(c.probeCounts[level], result.ProbeCount)
 	}
-	return nil
 }
 
 // countMisses compares by distance, so that ties count as found.
@@ -217,35 +168,59 @@ func countMisses(hits, expected []replica.Hit) (missCount int) {
 
 // GetCalibration describes the queries so far.
 func (c *Calibrator) GetCalibration() Calibration {
-	thresholdOffset := c.findThresholdOffset()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	probeCounts := slices.Sorted(slices.Values(c.probeCounts[int(math.Round((thresholdOffset-minThresholdOffset)/thresholdOffsetStep))]))
+	offset := c.findThresholdOffset()
+	probeCounts := slices.Sorted(slices.Values(c.probeCounts[int(math.Round((offset-c.lowest.ThresholdOffset)/thresholdOffsetStep))]))
 	if len(probeCounts) == 0 {
-		return Calibration{ThresholdOffset: max(thresholdOffset, 0)}
+		return Calibration{ThresholdOffset: offset}
 	}
-	return Calibration{thresholdOffset, probeCounts[int(usualProbeQuantile*float64(len(probeCounts)))]}
+	return Calibration{offset, probeCounts[int(usualProbeQuantile*float64(len(probeCounts)))]}
 }
 
+// findThresholdOffset needs the mutex.
 func (c *Calibrator) findThresholdOffset() float64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	missRate := min(maxMissRate, maxDuplicateMissRate*float64(c.sampledRowCount+1)/float64(c.duplicatedRowCount+1))
-	measured := max(c.heldOut.findThresholdOffset(), c.mixed.findThresholdOffset())
-	return max(measured, min(measured+missRateSlope*math.Log(maxMissRate/missRate), maxExtrapolatedThresholdOffset))
+	if c.queryCount < minMeasuredQueryCount {
+		return c.fallback.ThresholdOffset
+	}
+	maxMissSum, maxPoorCount := c.limits.missRate*float64(c.queryCount), c.limits.poorRate*float64(c.queryCount)
+	countableCount := min(max(c.poorCounts[0], maxPoorCount), countablePoorRate*float64(c.queryCount))
+	poorLevel := findLevel(c.poorCounts, countableCount) + float64(thresholdSlope/thresholdOffsetStep*math.Log(countableCount/maxPoorCount))
+	level := min(max(findLevel(c.missRateSums, maxMissSum), poorLevel), float64(len(c.poorCounts)-1))
+	return c.lowest.ThresholdOffset + float64(thresholdOffsetStep*level)
 }
 
-// findThresholdOffset interpolates the threshold offset at which the misses fall to maxMissRate.
-func (s *missStatistics) findThresholdOffset() float64 {
-	limit, sums := maxMissRate*float64(s.queryCount), s.missRateSums[:]
+// findLevel interpolates the level at which sums falls to limit.
+func findLevel(sums []float64, limit float64) float64 {
 	switch level := slices.IndexFunc(sums, func(sum float64) bool { return sum <= limit }); {
-	case s.queryCount < minMeasuredQueryCount:
-		return 0
 	case level < 0:
-		return maxThresholdOffset
+		return float64(len(sums) - 1)
 	case level == 0:
-		return minThresholdOffset
+		return 0
 	default:
-		return minThresholdOffset + thresholdOffsetStep*(float64(level)-(limit-sums[level])/(sums[level-1]-sums[level]))
+		return float64(level) - (limit-sums[level])/(sums[level-1]-sums[level])
 	}
+}
+
+// estimateRange is an open interval.
+type estimateRange struct{ low, high float32 }
+
+// computeHeldOutRange follows the first scan for a query that is a stored row. Under Dot, longer rows can be far below the range.
+func (s *Searcher) computeHeldOutRange() estimateRange {
+	scanner, ownDistance := &s.finder.refiner.scanner, float32(0)
+	if scanner.lists.codebook.Space().Metric == vector.Dot {
+		ownDistance = -float32(vector.ComputeWideSquaredNorm(s.finder.query.Vector))
+	}
+	estimates := []float32{ownDistance}
+	for _, list := range scanner.scannedLists {
+		estimates = append(estimates, list.minEstimate)
+	}
+	// The near-duplicates can be in several of the lists.
+	slices.Sort(estimates)
+	radius := float32(duplicateRadius * max(estimates[len(estimates)*3/4]-ownDistance, 0))
+	return estimateRange{ownDistance - radius, ownDistance + radius}
+}
+
+func (q *Query) holdsOut(estimate float32) bool {
+	return q.heldOutRange != nil && q.heldOutRange.low < estimate && estimate < q.heldOutRange.high
 }

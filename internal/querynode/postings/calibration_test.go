@@ -17,16 +17,12 @@ func (c *corpus) measureCalibration(t *testing.T, queryCount int) postings.Calib
 
 // measureNodeCalibration measures on the shards and rows of the first of nodeCount nodes.
 func (c *corpus) measureNodeCalibration(t *testing.T, queryCount, nodeCount int) postings.Calibration {
-	rows := make([][]float32, queryCount/2)
-	for index := range rows {
-		rows[index] = make([]float32, c.space.Dimension)
-		rowIndex := index * int(c.lists.GetRowCount()) / len(rows)
-		c.set.FillRow(rows[index], uint64(rowIndex-rowIndex%len(c.slots)%nodeCount))
-	}
-	calibrator := postings.NewCalibrator(c.space, rows, 1/float64(nodeCount))
+	calibrator, values := postings.NewRowCalibrator(1/float64(nodeCount)), make([]float32, c.space.Dimension)
 	slots := c.selectNodeSlots(0, nodeCount)
 	for index := range queryCount {
-		require.NoError(t, calibrator.MeasureQuery(t.Context(), c.searcher, slots, index))
+		rowIndex := index * int(c.lists.GetRowCount()) / queryCount
+		c.set.FillRow(values, uint64(rowIndex-rowIndex%len(c.slots)%nodeCount))
+		require.NoError(t, calibrator.MeasureQuery(t.Context(), c.searcher, slots, values))
 	}
 	t.Logf("%+v", calibrator.GetCalibration())
 	return calibrator.GetCalibration()

@@ -122,13 +122,13 @@ func (f *matchFinder) countMatches(ctx context.Context, limit int) (int, error) 
 
 // addMatches resolves about count further candidates whose estimates are at most limit, which exceeds completeThrough.
 func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) error {
-	if f.completeThrough >= f.refiner.scanner.retentionLimit {
+	if f.completeThrough >= f.refiner.getRetainedLimit() {
 		if err := f.restoreBlocks(ctx); err != nil {
 			return err
 		}
 	}
 	var taken []candidate
-	taken, f.completeThrough = f.refiner.takeCandidates(count, min(limit, f.refiner.scanner.retentionLimit))
+	taken, f.completeThrough = f.refiner.takeCandidates(count, min(limit, f.refiner.getRetainedLimit()))
 	slices.Sort(taken)
 	for group := range slices.Chunk(taken, filterGroupSize) {
 		if err := f.resolveCandidates(ctx, group); err != nil {
@@ -147,10 +147,10 @@ func (f *matchFinder) resolveCandidates(ctx context.Context, candidates []candid
 		added := match{refinedRow: f.refiner.rows[row.getIndex()], estimate: row.getEstimate()}
 		switch f.refiner.estimates[row.getIndex()] = noEstimate; {
 		case added.reference.isGroup():
-			if added.id = added.reference.getGroupID(); f.markResolved(newGroupReference(added.id, false)) {
+			if added.id = added.reference.getGroupID(); f.markResolved(newGroupReference(added.id, false)) && !f.query.holdsOut(added.estimate) {
 				pending = append(pending, added)
 			}
-		default:
+		case !f.query.holdsOut(added.estimate):
 			f.newMatches = append(f.newMatches, added)
 		}
 	}

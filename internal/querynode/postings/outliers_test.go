@@ -90,7 +90,7 @@ func TestInterpolatedCalibrationReachesTheTargetAfterAScaleOut(t *testing.T) {
 	c := newLongRowCorpus(t)
 	w := c.newWorkload(t, 300, 10, "")
 	whole, quarter := c.measureNodeCalibration(t, postings.CalibrationQueryCount, 1), c.measureNodeCalibration(t, postings.CalibrationQueryCount, 4)
-	require.Less(t, c.measureCalibratedRecall(t, w, defaultTarget, 3, whole), defaultTarget, "the rows must need another calibration")
+	require.Less(t, c.measureCalibratedRecall(t, w, defaultTarget, 4, whole), c.measureCalibratedRecall(t, w, defaultTarget, 4, quarter), "the rows must need another calibration")
 	for _, nodeCount := range []int{2, 3, 4} {
 		calibration := whole.Interpolate(quarter, math.Log(float64(nodeCount))/math.Log(4))
 		require.GreaterOrEqual(t, c.measureCalibratedRecall(t, w, defaultTarget, nodeCount, calibration), defaultTarget, "%d nodes", nodeCount)

@@ -18,11 +18,13 @@ const plannedBatchSize = 512
 type Extent struct {
 	ProbeCount  int
 	MaxEstimate float32
+	// ScanSlack is by how much the first estimate of such a match may exceed MaxEstimate.
+	ScanSlack float32
 }
 
 // GetExtent describes the latest result.
 func (s *Searcher) GetExtent() Extent {
-	return Extent{s.finder.refiner.scanner.probeCount, s.maxNeededEstimate}
+	return Extent{s.finder.refiner.scanner.probeCount, s.maxNeededEstimate, s.finder.refiner.scanSlack}
 }
 
 // GetRoute returns the Query.Route for the latest result, with at most maxProbeCount probes. It is valid until the next search.

@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"math"
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -23,8 +24,8 @@ type refinedRow struct {
 	scanEstimate float32
 }
 
-// refiner lists the scanned rows in the order of their refined estimates. A refined estimate is never below that
-// of the scan, so only the rows whose first estimate is low enough are refined, and that choice changes no result.
+// refiner lists the scanned rows in the order of their refined estimates. A refined estimate is at most scanSlack
+// below that of the scan, so only the rows whose first estimate is low enough are refined.
 type refiner struct {
 	scanner  listScanner
 	selector candidateSelector
@@ -34,27 +35,38 @@ type refiner struct {
 	// The rows of the first completeCount scanned lists with an estimate of at most completeThrough are in rows.
 	completeCount   int
 	completeThrough float32
+	// The scan overestimates the near-duplicates of the query, by about equal amounts. They are in the first lists, so scanSlack is the
+	// greatest excess that the first call of takeCandidates meets.
+	scanSlack    float32
+	isSlackFinal bool
 	// earlierRows is nil, or holds the rows that were refined before the lists were scanned again.
 	earlierRows map[refinedRow]bool
 }
 
 func (r *refiner) startQuery(query *Query) {
 	r.scanner.startQuery(query)
+	if r.scanSlack, r.isSlackFinal = 0, query.Extent != nil; r.isSlackFinal {
+		r.scanSlack = query.Extent.ScanSlack
+	}
 	r.estimates, r.rows, r.completeCount, r.completeThrough, r.earlierRows = r.estimates[:0], r.rows[:0], 0, infinity, nil
 }
+
+// getRetainedLimit returns the refined estimate up to which the scanner has kept every row.
+func (r *refiner) getRetainedLimit() float32 { return r.scanner.retentionLimit - r.scanSlack }
 
 // takeCandidates is candidateSelector.takeCandidates for the refined estimates. A candidate's index is that in rows.
 func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, threshold float32) {
 	threshold = limit
 	for batchSize := refinementRatio * count; ; batchSize *= refinementGrowth {
 		start := r.completeCount
-		if threshold = ivf.FindThreshold(r.estimates, count, threshold); threshold > r.completeThrough {
+		if threshold = ivf.FindThreshold(r.estimates, count, threshold); threshold+r.scanSlack > r.completeThrough {
 			start = 0
 		}
 		if start == len(r.scanner.scannedLists) {
+			r.isSlackFinal = true
 			return r.selector.takeCandidates(r.estimates, []scannedList{{end: len(r.estimates) / ivf.BlockRowCount, minEstimate: -infinity}}, count, threshold)
 		}
-		taken, r.completeThrough = r.selector.takeCandidates(r.scanner.estimates, r.scanner.scannedLists[start:], batchSize, threshold)
+		taken, r.completeThrough = r.selector.takeCandidates(r.scanner.estimates, r.scanner.scannedLists[start:], batchSize, threshold+r.scanSlack)
 		r.completeCount = len(r.scanner.scannedLists)
 		r.refineCandidates(taken)
 	}
@@ -83,7 +95,15 @@ func (r *refiner) refineCandidates(candidates []candidate) {
 			r.rows = append(r.rows, refinedRow{records[index].loadReference(), block.rank, row.getEstimate()})
 		}
 		for index, row := range group {
-			r.estimates = append(r.estimates, r.scanner.query.RefineEstimate(row.getEstimate(), layers[index], layout.getSketch(records[index])))
+			estimate := r.scanner.query.RefineEstimate(row.getEstimate(), layers[index], layout.getSketch(records[index]))
+			if estimate < row.getEstimate()-r.scanSlack {
+				if r.isSlackFinal {
+					estimate = row.getEstimate() - r.scanSlack
+				} else {
+					r.scanSlack = min(row.getEstimate()-estimate, math.MaxFloat32)
+				}
+			}
+			r.estimates = append(r.estimates, estimate)
 		}
 	}
 	r.estimates = padEstimates(r.estimates)

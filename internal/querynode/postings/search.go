@@ -3,7 +3,6 @@ package postings
 import (
 	"context"
 	"math"
-	"sort"
 	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -11,20 +10,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
-const (
-	// A search does the work for at least minJudgedHitCount hits, because the stopping rules cannot judge fewer.
-	minJudgedHitCount = 10
-	// Rescoring needs rescoringScore at a recall adjustment of 0 (journal/index-stopping.md).
-	rescoringScore, rescoringSlope = 5, 1
-	// The order of the estimates is judged by at least minOrderSampleCount rows.
-	minOrderSampleCount = 4
-	orderWeight         = 2
-	// minRescoringCount rows measure the error of the estimates. minRescoringStep overlaps the cache misses of the vectors.
-	minRescoringCount = 16
-	minRescoringStep  = 8
-	// An Extent includes at least minPlannedRescoringCount matches, because fewer are a poor sample of the other shards.
-	minPlannedRescoringCount = 6
-)
+// A search scans the lists for at least minJudgedHitCount hits, because the stopping rule cannot judge fewer.
+const minJudgedHitCount = 10
 
 // Query is one search.
 type Query struct {
@@ -35,8 +22,10 @@ type Query struct {
 	// TargetRecall is below 1.
 	TargetRecall float64
 	Calibration  Calibration
-	// isCalibrating omits the rules for remote queries and wide lists. They would lower the threshold offset for the queries that they do not affect.
+	// isCalibrating omits the rule for wide lists, which would lower the threshold offset for the queries that it does not affect.
 	isCalibrating bool
+	// heldOutRange is nil, or Search sets it to the estimates at which it hides all rows and groups: the query's own row and its near-duplicates.
+	heldOutRange *estimateRange
 	// HitShare is 0, or the share of the TopK hits that are expected to outlast a merge with the hits of other shards.
 	// TargetRecall applies to those.
 	HitShare float64
@@ -49,6 +38,8 @@ type Query struct {
 	TestRows func([]termindex.RowID) uint64
 	// Selection is nil, or a result of StartSelection with every row that Accept may pass. The scan skips the other entries.
 	Selection *Selection
+	// HasManyMatches is set if at least 128 live rows are known to pass Accept. The search then need not find that many.
+	HasManyMatches bool
 	// MaxCandidateCount bounds the memory: the rescored rows and the rejected ones.
 	MaxCandidateCount int
 	// Yield is nil, or is called between steps of the search. It may wait while other searches run.
@@ -121,12 +112,17 @@ func getCapacitySize[T any](values []T) int { return cap(values) * int(unsafe.Si
 // Lists.BeginSearch, and each slot must have an entry for every live row of its view.
 func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Result, error) {
 	s.Reset()
+	s.finder.refiner.scanner.query.SetErrorMargin(query.getErrorMargin())
 	startQuery := s.startQuery
 	if query.Extent != nil {
 		startQuery = s.startPlannedQuery
 	}
 	if err := startQuery(ctx, views, query); err != nil {
 		return Result{}, err
+	}
+	if query.heldOutRange != nil {
+		*query.heldOutRange = s.computeHeldOutRange()
+		return s.Deepen(ctx, query)
 	}
 	var err error
 	if s.identicalCodeMatches, err = s.finder.appendIdenticalCodeMatches(ctx, s.identicalCodeMatches); err != nil {
@@ -160,7 +156,7 @@ func (s *Searcher) continueSearch(ctx context.Context, query *Query) (Result, er
 		hitCount = min(hitCount, minJudgedHitCount)
 	}
 	for ; ; hitCount = min(4*hitCount, query.TopK) {
-		if err := s.widenProbes(ctx, hitCount, query.countNeededHits(max(hitCount, minJudgedHitCount))); err != nil {
+		if err := s.widenProbes(ctx, hitCount); err != nil {
 			return Result{}, err
 		}
 		isExhausted, err := s.rescoreBestMatches(ctx, hitCount)
@@ -196,95 +192,4 @@ func (s *Searcher) Reset() {
 	clear(s.identicalCodeMatches)
 	s.members.reset()
 	s.identicalCodeMatches, s.rescoredRowCount, s.hitTopK = s.identicalCodeMatches[:0], 0, 0
-}
-
-// rescoreBestMatches rescores at least hitCount matches in the order of their estimates, until the others are unlikely
-// to be among the needed hits.
-func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExhausted bool, err error) {
-	query := s.finder.query
-	neededCount := query.countNeededHits(hitCount)
-	bestCount := max(neededCount, min(2*query.countNeededHits(minJudgedHitCount), minJudgedHitCount), minOrderSampleCount)
-	count := max(hitCount, 3*neededCount/2, minRescoringCount)
-	if s.finder.refiner.scanner.hasScannedAllLists() {
-		count = max(count, minMatchCount)
-	}
-	for firstCount := count; ; count += max(minRescoringStep, count/4) {
-		matches, err := s.finder.findMatches(ctx, count+1)
-		if err != nil {
-			return false, err
-		}
-		if err := s.rescoreMatches(ctx, matches[:min(count, len(matches))], hitCount); err != nil {
-			return false, err
-		} else if len(matches) <= count {
-			s.maxNeededEstimate = infinity
-			return true, nil
-		}
-		bound := infinity
-		if len(s.hits) >= neededCount {
-			bound = s.hits[neededCount-1].Distance
-		} else if query.MaxDistance != nil {
-			bound = *query.MaxDistance
-		}
-		standardError, meanBestIndex := computeStandardError(matches[:count]), s.computeMeanBestIndex(matches[:count], bestCount)
-		requiredScore := rescoringScore + float64(rescoringSlope*s.getRecallAdjustment(bound, remoteRescoringAdjustment)) + float64(dotRescoringWeight*s.getDotAdjustment())
-		wideListLimit := s.computeWideListLimit(matches[:count], bound, standardError)
-		// Rows that the codebook cannot tell apart share their errors. The rescored ones can then have a small error, and the best can come
-		// early, although all estimates are noise. So neither term counts for more errors than the exact distances have spanned beyond bound.
-		maxTerm := (float64(findMaxDistance(matches[:count])) - float64(bound)) / max(standardError, s.predictError(matches[:count]))
-		// The second term stays near log 2 while the codes cannot tell the matches apart, as among near-duplicates, whose
-		// common error says nothing about the next match.
-		isSufficient := func(prefixLength int) bool {
-			nextEstimate := float64(matches[prefixLength].estimate)
-			distanceTerm, orderTerm := (nextEstimate-float64(bound))/standardError, float64(orderWeight*math.Log(float64(prefixLength)/meanBestIndex))
-			return nextEstimate > wideListLimit && min(distanceTerm, maxTerm)+min(orderTerm, maxTerm) > requiredScore
-		}
-		if err := ctx.Err(); err != nil || isSufficient(count) {
-			if count == firstCount {
-				// Planned searches need no minimum: they neither measure the error nor count the matches.
-				count = minPlannedRescoringCount + sort.Search(count-minPlannedRescoringCount, func(offset int) bool { return isSufficient(minPlannedRescoringCount + offset) })
-			}
-			// The stopping score excludes only rows from the next match on. Other shards can have needed rows in the gap before it.
-			s.maxNeededEstimate = max(matches[count-1].estimate, math.Nextafter32(matches[count].estimate, -infinity))
-			return false, err
-		}
-	}
-}
-
-func findMaxDistance(rescored []match) float32 {
-	maxDistance := -infinity
-	for index := range rescored {
-		maxDistance = max(maxDistance, rescored[index].distance)
-	}
-	return maxDistance
-}
-
-// predictError returns the standard error that the estimates of matches would have if their rows were independent.
-func (s *Searcher) predictError(matches []match) float64 {
-	scanner := &s.finder.refiner.scanner
-	return scanner.query.PredictError(scanner.getProbe(0), s.computeMeanRadius(matches))
-}
-
-func computeStandardError(rescored []match) float64 {
-	var sum float64
-	for index := range rescored {
-		difference := float64(rescored[index].distance) - float64(rescored[index].estimate)
-		sum += float64(difference * difference)
-	}
-	return math.Sqrt(max(sum/float64(len(rescored)), math.SmallestNonzeroFloat64))
-}
-
-// computeMeanBestIndex returns the mean index in rescored of its nearest bestCount rows, plus a half.
-func (s *Searcher) computeMeanBestIndex(rescored []match, bestCount int) float64 {
-	s.distances = s.distances[:0]
-	for index := range rescored {
-		s.distances = append(s.distances, min(max(rescored[index].distance, -math.MaxFloat32), math.MaxFloat32))
-	}
-	s.distances = padEstimates(s.distances)
-	threshold, indexSum, count := ivf.FindThreshold(s.distances, bestCount, infinity), 0, 0
-	for index, distance := range s.distances {
-		if distance <= threshold {
-			indexSum, count = indexSum+index, count+1
-		}
-	}
-	return float64(indexSum)/float64(count) + 0.5
 }

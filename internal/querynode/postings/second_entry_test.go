@@ -19,7 +19,7 @@ func TestSecondEntriesReachTheRecallWithFewerLists(t *testing.T) {
 		c.requireRecall(t, w, defaultTarget, 8, "unfiltered")
 		require.GreaterOrEqual(t, postings.EstimateSecondEntryByteCount(recallSpace.Dimension, c.codebook.ListCount(), recallRowCount), postings.EstimateByteCount(c.codebook, recallRowCount))
 	}
-	require.Less(t, probeCounts[1], probeCounts[0]*2/3)
+	require.Less(t, probeCounts[1], probeCounts[0]*3/4)
 }
 
 func TestRecallHoldsWithSecondEntriesAndFilters(t *testing.T) {

@@ -2,16 +2,14 @@ package postings
 
 import "math"
 
-// The stopping rules judge by the lists of the best matches, and the order of the lists nearly ignores their radii. A list with
-// a far larger radius can have nearer rows than many lists before it, and its estimates have larger errors. The rules in this
-// file therefore judge each such list by its own radius (journal/bugs/recall-mixed-density.md).
+// The stopping score judges by the lists of the best matches, and the order of the lists nearly ignores their radii. A list with
+// a far larger radius can have nearer rows than many lists before it. The rule in this
+// file therefore judges each such list by its own radius (journal/bugs/recall-mixed-density.md).
 const (
 	// A list is wide if its radius exceeds wideRadiusRatio times that of the lists of the best matches.
 	wideRadiusRatio = 1.5
 	// A wide list is scanned if a row at scanDeviationCount standard deviations from its centroid would be a hit.
-	// Rescoring then goes rescoringErrorCount errors of its estimates beyond the last hit.
-	scanDeviationCount  = 3.5
-	rescoringErrorCount = 1
+	scanDeviationCount = 3.5
 	// Those apply to the default target, and to up to referenceListCount lists. The rows of a list grow with the number of lists.
 	referenceListCount = 1500
 	// From similarRadiusRatio on, a list is scanned for a row at similarDeviationCount, such as the last lists of the query's own cluster.
@@ -68,27 +66,4 @@ func (p *prober) findRankByRadius(minRadius, deviationCount float64, bound float
 		}
 	}
 	return 0
-}
-
-// computeWideListLimit returns the estimate up to which a row of a scanned wide list may be nearer than bound, or negative
-// infinity. standardError is that of rescored, and is proportional to the radius.
-func (p *prober) computeWideListLimit(rescored []match, bound float32, standardError float64) float64 {
-	limit := math.Inf(-1)
-	if p.finder.query.isCalibrating {
-		return limit
-	}
-	scanner, meanRadius := &p.finder.refiner.scanner, p.computeMeanRadius(rescored)
-	query, deviationCount := scanner.query, scaleDeviationCount(scanDeviationCount, p.getWideListAdjustment())
-	margin := scaleDeviationCount(rescoringErrorCount, p.finder.query.getTargetRecallAdjustment()) * standardError / max(meanRadius, math.SmallestNonzeroFloat32)
-	for rank, list := range scanner.rankedLists {
-		radius := query.GetRadius(list)
-		if radius <= wideRadiusRatio*meanRadius {
-			continue
-		}
-		if key := float64(query.GetOrderKey(scanner.getProbe(rank))); query.EstimateMinDistance(key, radius, radius, deviationCount) < float64(bound) {
-			// The error of identical vectors is only rounding, so the mean distance of the list's rows caps the limit.
-			limit = max(limit, min(float64(bound)+float64(margin*radius), query.EstimateMinDistance(key, radius, radius, 0)))
-		}
-	}
-	return limit
 }

@@ -23,6 +23,8 @@ const (
 	resolutionRatio = 4
 	// A member of a group is assumed to lie at most groupDeviationCount standard deviations of an isotropic offset towards a query.
 	groupDeviationCount = 4
+	// remoteGroupShare of that applies to a remote query, which lies mostly in directions in which the rows do not vary.
+	remoteGroupShare = 0.5
 )
 
 // Comparer finds near-duplicates among the entries of one list, without their vectors. It is safe for concurrent use.
@@ -242,6 +244,9 @@ var memberCountFactors = [...]float32{0.4, 0.4, 0.55, 0.67, 0.78, 0.87, 0.96, 1.
 // getGroupWeight returns by how much, for each unit of its separation, a member of a group may be nearer than another member at distance.
 func (q *Query) getGroupWeight(layerIndex uint8, distance float32) float64 {
 	weight := q.book.getGroupCosine() * q.layers[layerIndex].convertRadius(1)
+	if q.layers[layerIndex].magnification != 1 {
+		weight *= remoteGroupShare
+	}
 	if q.book.space.Metric == vector.Dot {
 		return weight
 	}

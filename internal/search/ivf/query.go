@@ -129,8 +129,8 @@ func (q *Query) PrepareWithRoute(v []float32, route Route) error {
 }
 
 // GetRelativeResidual returns how many times worse the vector's list describes it than the lists describe nearly all training
-// rows, and at least 1. The neighbors of such a vector are spread over more lists.
-func (q *Query) GetRelativeResidual() float64 { return max(1, q.encoder.GetRelativeResidual()) }
+// rows. The neighbors of such a vector are spread over more lists.
+func (q *Query) GetRelativeResidual() float64 { return q.encoder.GetRelativeResidual() }
 
 // GetProbes returns the first count lists, or all lists, of an order that depends only on the vector and the codebook.
 // The first is the list that EncodeRow gives the vector, and the others follow approximately best first. The result
@@ -194,7 +194,8 @@ func (q *Query) EstimateRuns(probe Probe, runs []Run, estimates []float32) (minE
 	return layer.estimateRuns(layer.book.getListNode(probe.List), probe.Distance, layer.distanceUnit, layer.distanceOffset, q.errorMargin, layer.tail.bound, runs, estimates)
 }
 
-// RefineEstimate takes an output of EstimateRuns with the layer of its list and the sketch of its entry. The result is finite, and no lower.
+// RefineEstimate takes an output of EstimateRuns with the layer of its list and the sketch of its entry. The result is finite.
+// It can be lower only with an error margin.
 func (q *Query) RefineEstimate(estimate float32, layerIndex uint8, sketch []byte) float32 {
 	if len(sketch) == 0 {
 		return estimate

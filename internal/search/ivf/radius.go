@@ -27,15 +27,6 @@ func (l *layerQuery) convertRadius(radius float32) float64 {
 	return float64(radius) * math.Sqrt(l.distanceUnit)
 }
 
-// PredictError returns the standard error of the estimates in a list with radius, if its centroid is as far from the query as that of probe.
-func (q *Query) PredictError(probe Probe, radius float64) float64 {
-	dotError := radius * math.Sqrt(codeErrors[q.book.bitCount]/float64(q.book.componentCount))
-	if q.book.space.Metric == vector.Dot {
-		return dotError
-	}
-	return 2 * dotError * math.Sqrt(max(float64(probe.Distance)-q.layers[0].distanceOffset, 0))
-}
-
 // EstimateMinDistance returns the lowest distance of a row that lies deviationCount standard deviations from its centroid towards the query,
 // among lists with orderKey and a radius from minRadius to maxRadius. It assumes that rows vary equally in all dimensions.
 func (q *Query) EstimateMinDistance(orderKey, minRadius, maxRadius, deviationCount float64) float64 {

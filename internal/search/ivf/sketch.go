@@ -121,7 +121,8 @@ func (t *tailEstimator) setErrorModel(book *Codebook, usualShare, errorMargin, c
 	t.cosineMargin = errorMargin * cosineError / (math.Sqrt(1+float64(ratio*ratio)) + ratio)
 }
 
-// computeCorrection returns what to add to the score that a scan has estimated. It is not negative.
+// computeCorrection returns what to add to the score that a scan has estimated. With an error margin, it is negative for a
+// tail that is more parallel than the scan assumes, such as that of a near-duplicate.
 func (t *tailEstimator) computeCorrection(k *kernel, sketch []byte) float64 {
 	cosine := float64((t.maxAgreement - float64(2*k.sumDifferences(sketch, &t.levels))) * t.cosineUnit)
 	if cosine < t.significantCosine {
@@ -129,7 +130,7 @@ func (t *tailEstimator) computeCorrection(k *kernel, sketch []byte) float64 {
 	}
 	cosine += t.cosineMargin
 	norm := expandBfloat16(binary.LittleEndian.Uint16(sketch))
-	if correction := float64(t.bound.computeBound(norm)) - float64(t.parallelWeight*float64(norm)*cosine); correction > 0 {
+	if correction := float64(t.bound.computeBound(norm)) - float64(t.parallelWeight*float64(norm)*cosine); correction > 0 || t.cosineMargin > 0 {
 		return correction
 	}
 	return 0
