@@ -46,9 +46,11 @@ type dependencies struct {
 	getCatalogState     func() *metastore.CatalogState
 	connect             func(nodeName string) (*grpc.ClientConn, error)
 	connectThroughRelay func(relayName, targetName string) (*grpc.ClientConn, error)
-	zone                string
-	faults              *faults.Injector
-	logger              *slog.Logger
+	// addSideSockets is nil, or applies to the streams of the direct route.
+	addSideSockets func(nodeName string, connection *grpc.ClientConn) grpc.ClientConnInterface
+	zone           string
+	faults         *faults.Injector
+	logger         *slog.Logger
 	// followsClocks is set on a gateway, which dates writes by the clocks of the log nodes.
 	followsClocks bool
 }
@@ -94,7 +96,7 @@ type peer struct {
 func New(runtime *node.Runtime) *Client {
 	c := newClient(dependencies{
 		getCatalogState: runtime.Catalog.GetState, connect: runtime.Connect, zone: runtime.Zone, faults: runtime.Faults, logger: runtime.Logger,
-		followsClocks: runtime.Role == metapb.RoleGateway,
+		followsClocks: runtime.Role == metapb.RoleGateway, addSideSockets: runtime.AddSideSockets,
 		connectThroughRelay: func(relayName, targetName string) (*grpc.ClientConn, error) {
 			return relay.Connect(runtime, relayName, targetName)
 		},

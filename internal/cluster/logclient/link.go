@@ -94,11 +94,15 @@ func (l *link) replaceRoute(relayed *grpc.ClientConn) {
 	}
 }
 
-func (l *link) getConnection(current *route) (*grpc.ClientConn, error) {
+func (l *link) getConnection(current *route) (grpc.ClientConnInterface, error) {
 	if current.relayed != nil {
 		return current.relayed, nil
 	}
-	return l.client.connect(l.nodeName)
+	connection, err := l.client.connect(l.nodeName)
+	if err != nil || l.client.addSideSockets == nil {
+		return connection, err
+	}
+	return l.client.addSideSockets(l.nodeName, connection), nil
 }
 
 // Invoke implements grpc.ClientConnInterface.

@@ -13,6 +13,8 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/sidesocket"
 )
 
 const (
@@ -38,7 +40,8 @@ func (i Identity) GetRequestMetadata(context.Context, ...string) (map[string]str
 func (Identity) RequireTransportSecurity() bool { return false }
 
 // RejectMisdirectedCalls makes a server fail the calls that are meant for another identity. It also closes their
-// connection, so that a caller whom a stale DNS record has misled looks the name up again.
+// connection, so that a caller whom a stale DNS record has misled looks the name up again. The other calls may have side sockets,
+// whose server is set here because gRPC accepts only one handshake.
 func RejectMisdirectedCalls(getIdentity func() Identity) []grpc.ServerOption {
 	checkCall := func(ctx context.Context, info *tap.Info) (context.Context, error) {
 		for _, expected := range info.Header[identityHeader] {
@@ -51,7 +54,8 @@ func RejectMisdirectedCalls(getIdentity func() Identity) []grpc.ServerOption {
 		}
 		return ctx, nil
 	}
-	return []grpc.ServerOption{grpc.InTapHandle(checkCall), grpc.Creds(connectionExposer{insecure.NewCredentials()})}
+	sockets := sidesocket.NewServer(connectionExposer{insecure.NewCredentials()}, MaxMessageSize)
+	return []grpc.ServerOption{grpc.InTapHandle(checkCall), grpc.Creds(sockets), grpc.ChainStreamInterceptor(sockets.InterceptStream)}
 }
 
 // connectionExposer gives each call access to its connection. TLS is applied by the listener.

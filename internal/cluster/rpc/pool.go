@@ -36,7 +36,7 @@ func (p *Pool) Get(identity Identity, address string) (*grpc.ClientConn, error) 
 		return nil, errPoolClosed
 	}
 	if connection, ok := p.connections[identity]; ok {
-		if connection.Target()[len(targetPrefix):] == address {
+		if GetAddress(connection) == address {
 			return connection, nil
 		}
 		delete(p.connections, identity)
@@ -48,6 +48,9 @@ func (p *Pool) Get(identity Identity, address string) (*grpc.ClientConn, error) 
 	}
 	return connection, err
 }
+
+// GetAddress returns the address of a connection from Get or Dial.
+func GetAddress(connection *grpc.ClientConn) string { return connection.Target()[len(targetPrefix):] }
 
 // Dial returns an unshared connection, for traffic that must not queue behind bulk data. The caller closes it.
 func (p *Pool) Dial(identity Identity, address string, extraOptions ...grpc.DialOption) (*grpc.ClientConn, error) {

@@ -60,7 +60,8 @@ type Link struct {
 func Connect(ctx context.Context, config Config, peer *group.Peer) *Link {
 	l := &Link{ctx: ctx, config: config, peer: peer, appends: newSender(config), control: newSender(config), probeDue: wait.NewSignal()}
 	for _, s := range []*sender{l.appends, l.control} {
-		go l.repeatStream(l.dialPeer, func(ctx context.Context, client peerpb.PeerClient) error {
+		go l.repeatStream(l.dialPeer, func(ctx context.Context, connection *grpc.ClientConn) error {
+			client := peerpb.NewPeerClient(config.Runtime.AddSideSockets(peer.GetName(), connection))
 			if err := config.ConfirmDisk(ctx, client); err != nil {
 				return err
 			}
@@ -81,13 +82,16 @@ func Connect(ctx context.Context, config Config, peer *group.Peer) *Link {
 // dialFunc returns a connection that the caller must close.
 type dialFunc func(address string) (*grpc.ClientConn, error)
 
+// streamFunc runs one stream until it breaks.
+type streamFunc func(context.Context, *grpc.ClientConn) error
+
 func (l *Link) dialPeer(address string) (*grpc.ClientConn, error) {
 	return l.config.Runtime.Connections.Dial(l.config.Runtime.GetIdentity(l.peer.GetName()), address)
 }
 
 // repeatStream calls run, and then handleFailure, repeatedly until the node stops. Each stream has its own
 // connection, so that probes do not wait behind entries in the socket buffers.
-func (l *Link) repeatStream(dial dialFunc, run func(context.Context, peerpb.PeerClient) error, handleFailure func(error)) {
+func (l *Link) repeatStream(dial dialFunc, run streamFunc, handleFailure func(error)) {
 	wait.Repeat(l.ctx, func() (time.Duration, <-chan struct{}) {
 		state := l.config.Runtime.Catalog.GetState()
 		err, delay := errUnregisteredPeer, unregisteredPeerDelay
@@ -102,7 +106,7 @@ func (l *Link) repeatStream(dial dialFunc, run func(context.Context, peerpb.Peer
 }
 
 // runStream uses a new connection, which after a partition is not held up by TCP's retransmission backoff.
-func (l *Link) runStream(dial dialFunc, address string, run func(context.Context, peerpb.PeerClient) error) error {
+func (l *Link) runStream(dial dialFunc, address string, run streamFunc) error {
 	connection, err := dial(address)
 	if err != nil {
 		return err
@@ -119,5 +123,5 @@ func (l *Link) runStream(dial dialFunc, address string, run func(context.Context
 		})
 		cancel()
 	}()
-	return run(ctx, peerpb.NewPeerClient(connection))
+	return run(ctx, connection)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
@@ -32,7 +33,7 @@ type probeStream struct {
 }
 
 // exchangeProbes returns when the stream breaks, which detects a killed peer at once, or times out.
-func (l *Link) exchangeProbes(ctx context.Context, client peerpb.PeerClient) error {
+func (l *Link) exchangeProbes(ctx context.Context, connection *grpc.ClientConn) error {
 	stream := &probeStream{link: l, outstanding: make(chan []*group.TermQuery, maxOutstandingProbes)}
 	if !l.peer.IsAvailable() {
 		stream.silentIntervals.Store(-handshakeIntervals)
@@ -40,7 +41,7 @@ func (l *Link) exchangeProbes(ctx context.Context, client peerpb.PeerClient) err
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return stream.scheduleProbes(ctx) })
 	tasks.Go(func() (err error) {
-		if stream.call, err = client.Probe(ctx); err != nil {
+		if stream.call, err = peerpb.NewPeerClient(connection).Probe(ctx); err != nil {
 			return err
 		}
 		tasks.Go(stream.receiveResponses)

@@ -3,6 +3,7 @@ package codec
 
 import (
 	"bytes"
+	"io"
 	"slices"
 
 	"google.golang.org/grpc/encoding"
@@ -36,11 +37,29 @@ func (b *Borrowed) Release() {
 	}
 }
 
-func (b *Borrowed) unmarshal(data mem.BufferSlice) error {
+func (b *Borrowed) borrowBuffer(size int) []byte {
 	b.buffer = borrowedBuffers.Get()
-	*b.buffer = slices.Grow((*b.buffer)[:0], data.Len())[:data.Len()]
-	data.CopyTo(*b.buffer)
+	*b.buffer = slices.Grow((*b.buffer)[:0], size)[:size]
+	return *b.buffer
+}
+
+func (b *Borrowed) unmarshal(data mem.BufferSlice) error {
+	data.CopyTo(b.borrowBuffer(data.Len()))
 	return b.Message.UnmarshalVTUnsafe(*b.buffer)
+}
+
+// ReadMessage is Codec.Unmarshal for the next size bytes of reader. value is a generated message or a Borrowed.
+func ReadMessage(reader io.Reader, size int, value any) error {
+	var data []byte
+	if borrowed, isBorrowed := value.(*Borrowed); isBorrowed {
+		data, value = borrowed.borrowBuffer(size), borrowed.Message
+	} else {
+		data = make([]byte, size)
+	}
+	if _, err := io.ReadFull(reader, data); err != nil {
+		return err
+	}
+	return value.(generatedMessage).UnmarshalVTUnsafe(data)
 }
 
 type generatedMessage interface {

@@ -1,0 +1,24 @@
+package node
+
+import (
+	"context"
+	"net"
+
+	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/sidesocket"
+)
+
+// AddSideSockets takes a direct connection to the node named nodeName. It returns one whose streams use package sidesocket,
+// unless that node has registered an older release.
+func (r *Runtime) AddSideSockets(nodeName string, connection *grpc.ClientConn) grpc.ClientConnInterface {
+	registration := r.Catalog.GetState().Nodes[nodeName]
+	if registration == nil || metastore.GetSupportedFeatureVersion(registration) < feature.Version5 {
+		return connection
+	}
+	dial := func(ctx context.Context) (net.Conn, error) { return r.DialNode(ctx, rpc.GetAddress(connection)) }
+	return sidesocket.Client{ClientConnInterface: connection, Dial: dial, MaxMessageSize: rpc.MaxMessageSize}
+}
