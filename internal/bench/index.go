@@ -60,8 +60,8 @@ func (t *target) pollIndex(ctx context.Context, states ...client.IndexState) err
 type FirstFilterLatency struct {
 	// FirstFilterMs is the longest of a few concurrent searches with the workload's filters.
 	FirstFilterMs float64 `json:"first_filter_ms,omitempty"`
-	// SummaryBuildMs ends with searches that are selective enough to wait for the attribute's summaries.
-	SummaryBuildMs float64 `json:"summary_build_ms,omitempty"`
+	// TermBuildMs ends with searches that are selective enough to wait for the attribute's terms.
+	TermBuildMs float64 `json:"term_build_ms,omitempty"`
 }
 
 func (t *target) measureFirstFilters(ctx context.Context, config Config) (latency FirstFilterLatency, err error) {
@@ -72,7 +72,7 @@ func (t *target) measureFirstFilters(ctx context.Context, config Config) (latenc
 	}
 	latency.FirstFilterMs = 1000 * time.Since(start).Seconds()
 	err = t.sendFilteredSearches(ctx, config, []float64{waitingSelectivity})
-	latency.SummaryBuildMs = 1000 * time.Since(start).Seconds()
+	latency.TermBuildMs = 1000 * time.Since(start).Seconds()
 	return latency, err
 }
 

@@ -217,7 +217,7 @@ func (r *Report) WriteText(output io.Writer) error {
 			r.Index.State, r.Index.ListCount, r.Index.MeasuredRecall, r.ApproximateSearchCount, r.IndexWaitSeconds, r.PreloadSeconds)
 	}
 	if r.FirstFilterMs > 0 {
-		fmt.Fprintf(table, "first filters\tanswered in %.0f ms; summaries built in %.0f ms\n", r.FirstFilterMs, r.SummaryBuildMs)
+		fmt.Fprintf(table, "first filters\tanswered in %.0f ms; terms built in %.0f ms\n", r.FirstFilterMs, r.TermBuildMs)
 	}
 	r.writeRecall(table)
 	if r.Recovery != nil {

@@ -77,6 +77,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	config.applyMemoryLimit(runtime.MemoryLimit)
 	runtime.SetGCPercent(gcPercent)
+	runtime.PurgeDelay = config.PurgeDelay
 	storeOptions := objectstore.Options{Faults: runtime.Faults, SpoolDirectory: runtime.DataDirectory, Metrics: runtime.Metrics, Logger: runtime.Logger, IsBulkKey: bucket.IsBulkKey}
 	storeOptions.ReportVersionErasure = registerVersionErasureReporter(runtime)
 	store, err := objectstore.OpenWithOptions(config.ObjectStore, storeOptions)

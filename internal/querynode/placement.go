@@ -89,6 +89,7 @@ func (a assignment) startUnloadTimer() <-chan time.Time {
 
 func (n *queryNode) buildAssignment(ctx context.Context, state *metastore.CatalogState, now time.Time) assignment {
 	next := assignment{}
+	n.termIndexes.ObserveNodes(state.Nodes)
 	for collectionID, schema := range state.Collections {
 		if collection := n.assignShards(ctx, schema, state, now); len(collection.shardIndexes) > 0 {
 			role := liveindex.Role{IsLeader: n.isIndexLeader(state, collectionID), LiveMirrors: n.listLiveMirrors(state, collection)}

@@ -15,6 +15,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,6 +65,8 @@ type Runtime struct {
 	LacksQuorum atomic.Bool
 	// LogReplicaCount is set by a meta node before Serve.
 	LogReplicaCount int
+	// PurgeDelay is set by a flush node before Serve.
+	PurgeDelay time.Duration
 	// RequestRestart stops the role and starts its process again. It does not block. The command sets it before the role runs.
 	RequestRestart func(reason error)
 	// Registration is set by Serve.
@@ -218,7 +221,7 @@ func (r *Runtime) ServeUnready() error {
 	r.Registration = r.Meta.RegisterNode(registration, &metapb.Node{
 		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone, Capacity: uint32(r.Capacity),
 		AddressGeneration: r.AddressGeneration, MemoryLimitBytes: int64(r.MemoryLimit), FeatureVersion: uint32(feature.Latest),
-		Version: buildinfo.GetVersion(), LogReplicaCount: uint32(r.LogReplicaCount), DirectoryId: r.DirectoryID,
+		Version: buildinfo.GetVersion(), LogReplicaCount: uint32(r.LogReplicaCount), DirectoryId: r.DirectoryID, PurgeDelayNs: int64(r.PurgeDelay),
 	})
 	r.delayReadinessUntilResolved(registration)
 	r.Logger.Info("serving", "role", r.Role, "address", r.AdvertiseAddress, "admin_address", r.AdminAddress, "memory_limit", r.MemoryLimit)

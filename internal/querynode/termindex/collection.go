@@ -24,9 +24,7 @@ const (
 	// The status reports a column that the limit has refused for refusalReportDuration.
 	refusalReportDuration = time.Minute
 
-	// maxErasureDelay applies unless the collection's purge delay is shorter.
-	minErasureDelay, maxErasureDelay = time.Second, time.Hour
-	maxMemtableAge                   = 30 * time.Second
+	maxMemtableAge = 30 * time.Second
 	// Maintenance runs four times in an erasure delay, and at least once in maxMaintenanceInterval.
 	maxMaintenanceInterval = 5 * time.Second
 )
@@ -146,10 +144,6 @@ func (c *Collection) GetError() error {
 
 func (c *Collection) getColumns() []*column { return c.columns.Load().all }
 
-func (c *Collection) getErasureDelay() time.Duration {
-	return max(cmp.Or(time.Duration(c.metadata.Load().GetPurgeDelayNs()), maxErasureDelay), minErasureDelay)
-}
-
 // useColumn notes a lookup. It returns nil if the column cannot be indexed.
 func (c *Collection) useColumn(key termquery.Column) *column {
 	now := time.Now()
@@ -242,7 +236,7 @@ func (c *Collection) runMaintenance() {
 	<-c.restored
 	for {
 		select {
-		case <-time.After(max(min(c.getErasureDelay()/4, maxMaintenanceInterval), c.node.minMaintenanceInterval)):
+		case <-time.After(max(min(c.node.getErasureDelay()/4, maxMaintenanceInterval), c.node.minMaintenanceInterval)):
 			c.maintainColumns(time.Now())
 		case <-c.ctx.Done():
 			return
@@ -253,7 +247,7 @@ func (c *Collection) runMaintenance() {
 func (c *Collection) maintainColumns(now time.Time) {
 	c.removeColumns(func(target *column) bool { return now.Sub(time.Unix(target.useTime.Load(), 0)) > maxIdleTime })
 	for _, target := range c.getColumns() {
-		target.freezeOldMemtable(now.Add(-min(maxMemtableAge, c.getErasureDelay()/2)))
+		target.freezeOldMemtable(now.Add(-min(maxMemtableAge, c.node.getErasureDelay()/2)))
 		target.requestMerges()
 		if target.builds.failure.Load() != nil {
 			target.builds.request()

@@ -157,6 +157,18 @@ func TestFilesStayFewAndDropOverwrittenRows(t *testing.T) {
 	f.requireIndexed(colorFilter)
 }
 
+func TestMostlyDeadFileIsRewrittenBeforeTheErasureDelay(t *testing.T) {
+	for overwrittenCount, expectedRowCount := range map[int]int64{10: 1000, 990: 10} {
+		f := newFixture(t, 2, nil)
+		f.writeColors(0, 1000, "red")
+		f.requireIndexed(colorFilter)
+		f.writeColors(0, overwrittenCount, "blue")
+		f.node.sumSegments(func(s *segment) int64 { return s.auditTime.Add(-int64(minSampleInterval)) })()
+		f.waitUntilIdle()
+		require.Equal(t, expectedRowCount, f.node.sumSegments(func(s *segment) int64 { return s.GetIndexedRowCount() })())
+	}
+}
+
 func TestTermsOfDeletedRowsLeaveTheDisk(t *testing.T) {
 	const secret = "a value that must be erased"
 	for _, isDiskFull := range []bool{false, true} {

@@ -20,11 +20,6 @@ const (
 	// otherwise invalidate its part of the result.
 	maxLoadingSegmentCount = 64
 
-	// A segment is audited for dead rows after auditDelayPerRow for each of its rows, so that the rewrites take about 0.5% of a core.
-	// A short purge delay lowers that, to no less than minAuditDelayPerRow.
-	auditDelayPerRow    = 200 * time.Microsecond
-	minAuditDelayPerRow = 10 * time.Microsecond
-
 	droppedRow = math.MaxUint32
 )
 
@@ -68,9 +63,7 @@ func (c *column) mergeNextSegments(sizeClass int) (hasWorked bool, _ error) {
 		return true, c.collection.runWorker(node.mergeSlots[sizeClass], func(w *worker) error { return c.mergeSegments(w, inputs, state.generations) })
 	}
 	for _, s := range segments {
-		rowCount := time.Duration(s.GetIndexedRowCount())
-		auditDelay := max(min(max(rowCount*auditDelayPerRow, maxMemtableAge), c.collection.getErasureDelay()), rowCount*minAuditDelayPerRow)
-		if age := time.Since(time.Unix(0, s.auditTime.Load())); age < 0 || age >= auditDelay {
+		if c.isAuditDue(s) {
 			return true, c.collection.runWorker(node.mergeSlots[sizeClass], func(w *worker) error { return c.auditSegment(w, s, state.generations) })
 		}
 	}
@@ -87,33 +80,6 @@ func (c *column) requestMerges() {
 	for sizeClass := range c.merges {
 		c.merges[sizeClass].request()
 	}
-}
-
-// auditSegment rewrites a segment that holds a dead row or is in memory, and verifies the file of any other. It is what erases the terms
-// of deleted rows. If the rewrite fails it drops the segment, because erasure must not depend on free disk space.
-func (c *column) auditSegment(w *worker, s attachedSegment, generations []uint64) error {
-	startTime, positionSum := time.Now(), c.collection.sumPositions()
-	m := newMerge(c, w, []attachedSegment{s})
-	err := guardReads(m.iterateSegments, func() error {
-		if positionSum == s.auditedPositionSum && s.name != "" {
-			return nil
-		}
-		return cmp.Or(m.findLiveRows(), s.VerifyBody(w.continueTurn))
-	})
-	if err != nil {
-		return err
-	}
-	if m.hasDeadRows || s.name == "" {
-		if err := m.replaceInputs(generations, startTime); err != nil {
-			if overdueTime := time.Unix(0, s.auditTime.Load()).Add(2 * c.collection.getErasureDelay()); m.hasDeadRows && startTime.After(overdueTime) && w.ctx.Err() == nil {
-				c.dropSegments(func(other attachedSegment) bool { return other.segment == s.segment })
-			}
-			return err
-		}
-	}
-	s.auditTime.Store(startTime.UnixNano())
-	s.auditedPositionSum = positionSum
-	return nil
 }
 
 func (c *column) mergeSegments(w *worker, inputs []attachedSegment, generations []uint64) error {

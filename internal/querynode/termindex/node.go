@@ -4,6 +4,7 @@
 package termindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -59,6 +60,8 @@ type Node struct {
 	flushSlots, buildSlots         *semaphore.Weighted
 	mergeSlots                     [sizeClassCount]*semaphore.Weighted
 	memoryByteCount, diskByteCount atomic.Int64
+	// purgeDelay is a time.Duration, or 0 if it is unknown.
+	purgeDelay atomic.Int64
 	// collections is a set of *Collection.
 	collections sync.Map
 }
@@ -79,6 +82,23 @@ func NewNode(config Config) *Node {
 	}
 	n.registerMetrics()
 	return n
+}
+
+// ObserveNodes takes the cluster's registrations, for the shortest purge delay of a flush node.
+func (n *Node) ObserveNodes(nodes map[string]*metapb.Node) {
+	var purgeDelay int64
+	for _, registration := range nodes {
+		if delay := registration.PurgeDelayNs; delay > 0 && (purgeDelay == 0 || delay < purgeDelay) {
+			purgeDelay = delay
+		}
+	}
+	n.purgeDelay.Store(purgeDelay)
+}
+
+// getErasureDelay returns the time for which a file may hold the terms of a dead row. It leaves half of the purge delay to the rewrites.
+func (n *Node) getErasureDelay() time.Duration {
+	const assumedPurgeDelay, minErasureDelay = time.Hour, time.Second
+	return max(cmp.Or(time.Duration(n.purgeDelay.Load()), assumedPurgeDelay)/2, minErasureDelay)
 }
 
 func (n *Node) registerMetrics() {

@@ -42,8 +42,9 @@ type segment struct {
 	meanStart uint64
 	// auditTime is the last time, in Unix nanoseconds, at which the segment is known to have had no dead row.
 	auditTime atomic.Int64
-	// auditedPositionSum is Collection.sumPositions as of the last audit. Only the column's merges use it.
+	// auditedPositionSum is Collection.sumPositions as of the last audit. Only the segment's merge task uses it and sampleTime.
 	auditedPositionSum uint64
+	sampleTime         time.Time
 	referenceCount     atomic.Int32
 	free               func()
 }

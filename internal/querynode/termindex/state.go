@@ -92,7 +92,7 @@ func (c *Collection) saveState(now time.Time) {
 	c.trimAbsentShards()
 	if s.pending != nil {
 		state, isObsolete := c.encodeSnapshot(s.pending)
-		switch isOverdue := now.Sub(s.pending.time) >= min(maxSealWait, 2*c.getErasureDelay()); {
+		switch isOverdue := now.Sub(s.pending.time) >= min(maxSealWait, 2*c.node.getErasureDelay()); {
 		case isObsolete && !isOverdue:
 			// A shard has been loaded since. The successor keeps the time, so that repeated loads cannot postpone the save forever.
 			obsolete := s.pending

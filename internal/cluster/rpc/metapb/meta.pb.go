@@ -214,7 +214,9 @@ type Node struct {
 	// A meta node's --log-replicas.
 	LogReplicaCount uint32 `protobuf:"varint,23,opt,name=log_replica_count,json=logReplicaCount,proto3" json:"log_replica_count,omitempty"`
 	// Identifies the node's data directory, which only one process can lock.
-	DirectoryId   string `protobuf:"bytes,24,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	DirectoryId string `protobuf:"bytes,24,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	// A flush node's --purge-delay, within which query nodes erase their term files too. Zero means unknown.
+	PurgeDelayNs  int64 `protobuf:"varint,40,opt,name=purge_delay_ns,json=purgeDelayNs,proto3" json:"purge_delay_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +368,13 @@ func (x *Node) GetDirectoryId() string {
 		return x.DirectoryId
 	}
 	return ""
+}
+
+func (x *Node) GetPurgeDelayNs() int64 {
+	if x != nil {
+		return x.PurgeDelayNs
+	}
+	return 0
 }
 
 // Collection is an immutable schema.
@@ -999,7 +1008,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"&internal/cluster/rpc/metapb/meta.proto\x12\vveclog.meta\"B\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
-	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xf0\x04\n" +
+	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\x96\x05\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1018,7 +1027,8 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"hasStopped\x12%\n" +
 	"\x0emeta_endpoints\x18\x16 \x03(\tR\rmetaEndpoints\x12*\n" +
 	"\x11log_replica_count\x18\x17 \x01(\rR\x0flogReplicaCount\x12!\n" +
-	"\fdirectory_id\x18\x18 \x01(\tR\vdirectoryId\"\xd7\x03\n" +
+	"\fdirectory_id\x18\x18 \x01(\tR\vdirectoryId\x12$\n" +
+	"\x0epurge_delay_ns\x18( \x01(\x03R\fpurgeDelayNs\"\xd7\x03\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +

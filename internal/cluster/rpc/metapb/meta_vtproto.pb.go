@@ -60,6 +60,7 @@ func (m *Node) CloneVT() *Node {
 	r.HasStopped = m.HasStopped
 	r.LogReplicaCount = m.LogReplicaCount
 	r.DirectoryId = m.DirectoryId
+	r.PurgeDelayNs = m.PurgeDelayNs
 	if rhs := m.MetaEndpoints; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -403,6 +404,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.HasFailingShards != that.HasFailingShards {
+		return false
+	}
+	if this.PurgeDelayNs != that.PurgeDelayNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -854,6 +858,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PurgeDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeDelayNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HasFailingShards {
 		i--
@@ -1680,6 +1691,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.HasFailingShards {
 		n += 3
 	}
+	if m.PurgeDelayNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeDelayNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2492,6 +2506,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasFailingShards = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeDelayNs", wireType)
+			}
+			m.PurgeDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4678,6 +4711,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasFailingShards = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeDelayNs", wireType)
+			}
+			m.PurgeDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
