@@ -2,7 +2,9 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +17,14 @@ func syncFileRange(file *os.File, offset, size int64) error {
 		return nil // The kernel or a sync writes the pages.
 	}
 	return err
+}
+
+// readRunQueueDelay returns how long the calling thread has waited for a core, or 0 if the kernel does not tell.
+func readRunQueueDelay() (delay time.Duration) {
+	var runTime time.Duration
+	statistics, _ := os.ReadFile("/proc/thread-self/schedstat")
+	_, _ = fmt.Sscan(string(statistics), &runTime, &delay)
+	return delay
 }
 
 // acquireExclusiveLease fails if any process has another descriptor of file. The lease ends with file.

@@ -2,7 +2,9 @@ package disk
 
 import (
 	"os"
+	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -33,4 +35,18 @@ func TestWriteBackRangeReportsErrors(t *testing.T) {
 	for range writebackDepth + 1 {
 		require.ErrorContains(t, WriteBackRange(file, 0, 1), "closed")
 	}
+}
+
+func TestRunQueueDelayIsRead(t *testing.T) {
+	if _, err := os.Stat("/proc/thread-self/schedstat"); err != nil {
+		t.Skip(err)
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	// Every wake-up passes through a run queue.
+	startDelay := readRunQueueDelay()
+	for attempt := 0; attempt < 10_000 && readRunQueueDelay() == startDelay; attempt++ {
+		time.Sleep(time.Millisecond)
+	}
+	require.Greater(t, readRunQueueDelay(), startDelay)
 }
