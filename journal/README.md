@@ -68,7 +68,8 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [search-fan-out](search-fan-out.md) | The cost of a search outside the scan | Current |
 | [search-overload](search-overload.md) | Refusing searches before they queue | Current |
 | [hedged-reads](hedged-reads.md) | Reads around a silent query node | Current |
-| [mirror-choice](mirror-choice.md) | Choosing a mirror by latency and load | Current |
+| [costly-searches](costly-searches.md) | Refusing costly searches without failing cheap ones | Current |
+| [mirror-choice](mirror-choice.md) | Choosing a mirror by latency, load and zone | Current |
 | [gateway-choice](gateway-choice.md) | How a client avoids a slow gateway | Current |
 | [client-failover](client-failover.md) | Probes, retries and sessions in the client | Current |
 | [python-client](python-client.md) | Python's insert rate, and forks | Current |

@@ -92,3 +92,24 @@ Both are now judged by the latency of the node's mirrors, as calls to a single p
 | After, 300 runs | 236 | 64 | 0 |
 
 The test is unchanged. It has a virtual clock, but the random part of the cost and the order of goroutines still vary. Seeding the former would have hidden the bug. The change was not measured on machines.
+
+## Staying in the zone
+
+With mirrors in two zones, half of all calls crossed zones, which is billed. A mirror in another zone now counts as twice as slow, plus 10 ms, while the searches of the gateway's own mirror wait under 5 ms for cores.
+
+| Option | Verdict |
+|---|---|
+| Always call the own zone, and hedge to the other | Not built. A zone with most of the gateways would be overloaded beside an idle one |
+| A constant factor, as for the same machine | Not built. The estimate of an unused mirror decays to zero, which no factor outweighs, and a large factor hides a queue |
+| A factor and a constant, which both end when the own mirror queues | Chosen. Hedges, probes and retries are unchanged |
+
+These are from `TestSearchesStayInTheirZoneUnlessItsMirrorIsImpaired`, on its simulated clock, with all gateways in one zone and calls of 4 ms. It was not measured on machines.
+
+| Load | Calls across zones | p98, ms |
+|---|---|---|
+| Light | 0%; before, 58% | 7.8 |
+| 75% of one zone's capacity | 0.2%; before, 48% | 8.0 |
+| 150% of it | 40% | 16.5 |
+| The own mirrors are 60 ms late | 98% | 7.9 |
+
+Exact searches and other reads still ignore zones, because each node scans a stable subset of its shards.

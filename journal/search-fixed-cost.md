@@ -89,3 +89,48 @@ Separate machines, whose packets cost more, were not measured with a delay.
 
 The gateway examined all 256 shards again after each response, and sought each shard's call by node name. It now skips the former while every shard is awaited, and remembers the call of each set.
 `BenchmarkIndexSearchFanOut` with 16 pairs went from 274, 235 and 222 µs to 179, 181 and 184 on one core. The gateway's profile on machines is otherwise flat: `planCalls` had 3%, allocation 13%, system calls 15% and the scheduler 10%.
+
+## An attempt to halve it
+
+The target was half of 0.6 ms on the gateway, and of 0.27 ms on a query node. **Both were missed.** The gateway gained 8-30%, and the query node nothing that could be measured.
+
+Alternating runs differed by up to 65% on this machine, whose load average was 20 to 50. Both gateways therefore ran **at the same time**, on the same query nodes and four shared cores, each with its own Go client.
+Rows were those of `marketplace`, with 40 keywords, and hits had all attributes. With two query nodes, half of the searches had a distinct range filter. Cells are process CPU time in µs a search, including idle work, for three runs.
+
+| Load | Gateway, before | After | Go client, before | After |
+|---|---|---|---|---|
+| 1 call, 10 hits, 600/s | 696, 515, 528 | 510, 434, 431 | 466, 408, 414 | 403, 361, 350 |
+| 60 hits, 250/s | 1,417, 1,280, 1,301 | 1,034, 899, 956 | 1,234, 1,111, 1,115 | 837, 748, 796 |
+| HTTP, 10 hits, 500/s | 747, 777, 862 | 669, 713, 795 | | |
+| 1 call, unfiltered, 16 callers | 415, 452, 427 | 320, 352, 334 | 289, 317, 297 | 205, 218, 209 |
+| 12 calls, unfiltered, 150/s | 1,955, 2,121, 2,200 | 1,478, 1,749, 1,924 | | |
+| 12 calls, unfiltered, 16 callers | 899, 1,052, 1,070 | 714, 830, 923 | | |
+
+A query node took 304, 335 and 315 µs a call outside the search of the lists, and its unchanged mirror 328, 306 and 292.
+
+**The floor.** An empty gRPC call, the health check, takes 171-182 µs on this gateway at 600/s, and 284-309 µs in the generator. Each call to a query node adds about 100 µs at low rates, and 40-55 µs at saturation,
+mostly in system calls, wake-ups and gRPC. A gateway that did nothing else would thus take about 280 µs, which is the target itself. At these rates the caches are cold: parsing a range filter takes about 50 µs, and 5 µs in a benchmark.
+
+Each change's gain is read from the functions that it touches, in single profiles at 1,500 searches/s. The changes were not measured separately in whole processes.
+
+| Change | µs a search |
+|---|---|
+| The client decodes attributes directly into maps | Decoding the response: from 74, plus the conversion to maps, to 35 |
+| Lists of short strings are converted without calls | Conversion on the gateway: from 62 to 39 |
+| A small gRPC response is converted once instead of twice, and with copies of a constant size | At most half of the rest. Not profiled again |
+| Calls to query nodes end in a callback instead of a goroutine, and the shards of a set share one choice of replica | The fan-out and its goroutines: from 62 to 37 |
+| A token's entries stay on the stack | `RouteRead`: from 23 to 17 |
+| A query node sends a result from the search's goroutine, and a quiet stream does not yield before it sends | Not distinguishable from the noise |
+| The query travels in the stored type | Bytes of 768 dimensions: from 3,072 to 1,536 in float16, and 772 in int8. With the 2.9 KB estimated for the plan and positions of 2 billion rows, a call has 4.4 and 3.7 KB |
+
+| Tried or considered, and dropped | Result |
+|---|---|
+| A loop that prefetches the 256 views (99adde9d, removed in 3f2459aa) | 7 of 300 µs on a query node |
+| 16 gRPC stream workers on the gateway | 1% more CPU time |
+| `GOGC=15`, so that allocations reuse cached memory | 3-12% more |
+| `GOMAXPROCS=2` instead of 4 | 1-8% less. A gateway on a larger machine already does this |
+| `GOMAXPROCS=1` | 18-27% less, which is the cost of waking threads. One large insert would then delay every search |
+| Compiling a filter only on query nodes | Not built. It saves 20-30 µs on average, but the gateway's compilation is what keeps an invalid or very large filter from reaching every node |
+
+A query node's 300 µs are flat: the Go scheduler takes 56, system calls 47, the 256 views 45, allocation 39 and the verification of hits 22. Halving either process needs fewer hops or system calls: a public stream for searches,
+as writes have, or plain TCP between the nodes.
