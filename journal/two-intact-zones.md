@@ -61,6 +61,9 @@ A record now counts only once a majority has stored a later counter. A readmissi
 `veclog declare-lost` now also calls the log nodes, once the meta nodes have a quorum. A log node keeps the declaration in memory until it exits, because its waits concern only the writes of earlier processes.
 Storing it as an exclusion in the metadata was rejected on paper: if the node was in fact alive, a crash months later would rely on it.
 
+A test of a power loss then failed once: the command demanded a rebuild. It compared the log nodes' catalogs with etcd's database, which lags etcd's log by up to 100 ms. It now allows one revision for each unapplied entry
+(`TestDeclarationNeedsNoRebuildForChangesInTheEtcdLogs`).
+
 `--trust-disk` treats every silent peer as declared lost. A node still compares its counters and logs with the peers that answer, of which it needs a majority anyway, and it records no absences or exclusions.
 It is off by default, because the histories above then lose data.
 

@@ -88,6 +88,35 @@ func TestOneCommandResumesTwoZones(t *testing.T) {
 	}
 }
 
+// etcd writes its database in batches, so a power loss can leave a change that log nodes have seen only in its log.
+func TestDeclarationNeedsNoRebuildForChangesInTheEtcdLogs(t *testing.T) {
+	t.Parallel()
+	cluster := startZoneCluster(t, devcluster.Config{}, nil)
+	cluster.StopNodes("meta")
+	databases, checksums := map[string][]byte{}, map[string]json.RawMessage{}
+	for _, name := range []string{"meta-0", "meta-2"} {
+		path := filepath.Join(cluster.getEtcdDirectory(name), "member/snap/db")
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		databases[path], checksums[name] = content, cluster.readMemberState(name)["checksum"]
+	}
+	cluster.StartNodes("meta")
+	cluster.createUnflushedCollection("later")
+	cluster.KillNodes("meta", "log-1")
+	for path, content := range databases {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	for name, checksum := range checksums {
+		cluster.setMemberStateField(name, "checksum", checksum)
+	}
+	cluster.launchRemainingNodes()
+	require.Contains(t, cluster.declareLost("--zone", "b"), "Most meta voters have their disks")
+	cluster.requireService()
+	count, err := cluster.Client.Count(harness.NewContext(t), "later", client.WithStrongConsistency())
+	require.NoError(t, err)
+	require.EqualValues(t, unflushedRowCount, count.RowCount)
+}
+
 func TestTwoZonesWithTrustedDisksNeedNoOperator(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range restartingFaults {

@@ -177,12 +177,15 @@ func (s *survey) isSuperseded(clusterID string, revision int64) bool {
 	return false
 }
 
-// hasCurrentMajority reports whether most voters have usable disks, of which one is as recent as the copy of every log node.
+// hasCurrentMajority reports whether most voters have usable disks, of which one, with its log, is as recent as the copy of every log node.
 func (s *survey) hasCurrentMajority() bool {
 	latest := s.findLatestDisk()
 	_, logNodeCopies := s.listCopies("")
 	if latest == nil || s.isSuperseded(latest.Stored.ClusterId, latest.Stored.Revision) || slices.ContainsFunc(logNodeCopies, func(offered *metapb.MetadataCopy) bool {
-		return !includesCopy(latest.Stored.ClusterId, latest.Stored.Revision, offered)
+		return !slices.ContainsFunc(slices.Collect(maps.Values(s.descriptions)), func(description *metapb.MetadataDescription) bool {
+			return description.Stored.GetClusterId() == latest.Stored.ClusterId &&
+				includesCopy(latest.Stored.ClusterId, description.Stored.Revision+description.UnappliedEntryCount, offered)
+		})
 	}) {
 		return false
 	}

@@ -1,6 +1,8 @@
 package etcdserver
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,6 +30,8 @@ import (
 // Contents is what one member has applied. It may lack the last entries of the member's log.
 type Contents struct {
 	Revision int64
+	// AppliedIndex is at most the index of the last applied entry.
+	AppliedIndex uint64
 	// Pairs holds the keys that exist at Revision.
 	Pairs   map[string]*mvccpb.KeyValue
 	Members []*membership.Member
@@ -81,7 +85,13 @@ func decodeContents(visitBucket func(backend.Bucket, func(key, value []byte) err
 		contents.Revision = max(contents.Revision, revision.Main)
 		return nil
 	})
-	return contents, errors.Join(err, visitBucket(schema.Members, func(_, record []byte) error {
+	indexErr := visitBucket(schema.Meta, func(key, value []byte) error {
+		if bytes.Equal(key, schema.MetaConsistentIndexKeyName) && len(value) == 8 {
+			contents.AppliedIndex = max(contents.AppliedIndex, binary.BigEndian.Uint64(value))
+		}
+		return nil
+	})
+	return contents, errors.Join(err, indexErr, visitBucket(schema.Members, func(_, record []byte) error {
 		member := &membership.Member{}
 		contents.Members = append(contents.Members, member)
 		return json.Unmarshal(record, member)

@@ -132,6 +132,12 @@ func (s *service) DescribeMetadata(context.Context, *metapb.DescribeMetadataRequ
 		return description, nil
 	}
 	description.Stored = &metapb.MetadataCopy{Revision: contents.Revision}
+	// etcd writes its database in batches, so after a crash the last changes are only in its log.
+	if etcd := s.getEtcd(); etcd == nil || etcd.Server.Lead() == 0 {
+		if lastEntry, err := etcdserver.ReadLastEntry(s.state.directory); err == nil && lastEntry.Index > contents.AppliedIndex {
+			description.UnappliedEntryCount = int64(lastEntry.Index - contents.AppliedIndex)
+		}
+	}
 	for _, pair := range contents.Pairs {
 		if pair.Lease == 0 {
 			description.Stored.Entries = append(description.Stored.Entries, metastore.ConvertPair(pair))

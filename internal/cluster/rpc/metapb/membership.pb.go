@@ -787,8 +787,10 @@ type MetadataDescription struct {
 	Offers []*MetadataOffer `protobuf:"bytes,5,rep,name=offers,proto3" json:"offers,omitempty"`
 	// The latest offered copy of each cluster.
 	OfferedCopies []*MetadataCopy `protobuf:"bytes,6,rep,name=offered_copies,json=offeredCopies,proto3" json:"offered_copies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The entries of the node's etcd log that stored lacks, while the node has no leader. Each can add one revision.
+	UnappliedEntryCount int64 `protobuf:"varint,7,opt,name=unapplied_entry_count,json=unappliedEntryCount,proto3" json:"unapplied_entry_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MetadataDescription) Reset() {
@@ -861,6 +863,13 @@ func (x *MetadataDescription) GetOfferedCopies() []*MetadataCopy {
 		return x.OfferedCopies
 	}
 	return nil
+}
+
+func (x *MetadataDescription) GetUnappliedEntryCount() int64 {
+	if x != nil {
+		return x.UnappliedEntryCount
+	}
+	return 0
 }
 
 type MetaMember struct {
@@ -1168,14 +1177,15 @@ const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"\rneeds_entries\x18\x01 \x01(\bR\fneedsEntries\x122\n" +
 	"\tannounced\x18\x02 \x01(\v2\x14.veclog.meta.LineageR\tannounced\"\x1c\n" +
 	"\x1aAnnounceGenerationResponse\"\x19\n" +
-	"\x17DescribeMetadataRequest\"\xa0\x02\n" +
+	"\x17DescribeMetadataRequest\"\xd4\x02\n" +
 	"\x13MetadataDescription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
 	"\x06stored\x18\x02 \x01(\v2\x19.veclog.meta.MetadataCopyR\x06stored\x121\n" +
 	"\amembers\x18\x03 \x03(\v2\x17.veclog.meta.MetaMemberR\amembers\x12\x19\n" +
 	"\bcan_vote\x18\x04 \x01(\bR\acanVote\x122\n" +
 	"\x06offers\x18\x05 \x03(\v2\x1a.veclog.meta.MetadataOfferR\x06offers\x12@\n" +
-	"\x0eoffered_copies\x18\x06 \x03(\v2\x19.veclog.meta.MetadataCopyR\rofferedCopies\"k\n" +
+	"\x0eoffered_copies\x18\x06 \x03(\v2\x19.veclog.meta.MetadataCopyR\rofferedCopies\x122\n" +
+	"\x15unapplied_entry_count\x18\a \x01(\x03R\x13unappliedEntryCount\"k\n" +
 	"\n" +
 	"MetaMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +

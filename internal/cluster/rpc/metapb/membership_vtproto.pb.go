@@ -290,6 +290,7 @@ func (m *MetadataDescription) CloneVT() *MetadataDescription {
 	r.Name = m.Name
 	r.Stored = m.Stored.CloneVT()
 	r.CanVote = m.CanVote
+	r.UnappliedEntryCount = m.UnappliedEntryCount
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MetaMember, len(rhs))
 		for k, v := range rhs {
@@ -821,6 +822,9 @@ func (this *MetadataDescription) EqualVT(that *MetadataDescription) bool {
 				return false
 			}
 		}
+	}
+	if this.UnappliedEntryCount != that.UnappliedEntryCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1668,6 +1672,11 @@ func (m *MetadataDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnappliedEntryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnappliedEntryCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.OfferedCopies) > 0 {
 		for iNdEx := len(m.OfferedCopies) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OfferedCopies[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2246,6 +2255,9 @@ func (m *MetadataDescription) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnappliedEntryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnappliedEntryCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4060,6 +4072,25 @@ func (m *MetadataDescription) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnappliedEntryCount", wireType)
+			}
+			m.UnappliedEntryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnappliedEntryCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6299,6 +6330,25 @@ func (m *MetadataDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnappliedEntryCount", wireType)
+			}
+			m.UnappliedEntryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnappliedEntryCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
