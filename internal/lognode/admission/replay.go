@@ -132,7 +132,8 @@ func (p *ReplayPacer) RecordDelivery(latency time.Duration) {
 
 func (p *ReplayPacer) adjustRate(now time.Time) {
 	resetsBase := p.isSuspended() && now.Sub(p.suspensionStart) >= maxSuspension
-	usedDelay := max(p.commits.closeInterval(now, resetsBase), p.deliveries.closeInterval(now, resetsBase))
+	commitDelay, deliveryDelay := p.commits.closeInterval(now, resetsBase), p.deliveries.closeInterval(now, resetsBase)
+	usedDelay := max(commitDelay, deliveryDelay)
 	if usedDelay <= suspensionDelayFactor {
 		p.suspensionStart = time.Time{}
 	} else if !p.isSuspended() {
@@ -145,6 +146,8 @@ func (p *ReplayPacer) adjustRate(now time.Time) {
 	if p.interval.hasFollower {
 		usedDelay *= followerDelayDivisor
 	}
+	// A row is committed and then delivered, so it passes the queue of a full link twice before it is findable.
+	usedDelay = max(usedDelay, commitDelay+deliveryDelay)
 	if headroom := 1 - usedDelay; headroom < 0 || p.interval.wasThrottled {
 		p.rate *= 1 + replayGain*min(max(headroom, -maxDecreaseSteps), 1)
 	} else {

@@ -157,3 +157,20 @@ func TestSuccessorPrecedesOtherFollowers(t *testing.T) {
 	countReadsInOneSecond(Follower)
 	require.Positive(t, countReadsInOneSecond(Follower)[Follower])
 }
+
+func TestDelaysOfCommitsAndDeliveriesShareTheTarget(t *testing.T) {
+	const readSize, duration = 1 << 19, 10 * time.Second
+	var pacer ReplayPacer
+	readBytes, start := 0, time.Unix(1000, 0)
+	pacer.RecordDelivery(time.Millisecond)
+	pacer.RecordCommit(start, time.Millisecond, commitBytes)
+	for elapsed := time.Millisecond; elapsed <= duration; elapsed += time.Millisecond {
+		pacer.RecordDelivery(minTargetDelay * 3 / 4)
+		pacer.RecordCommit(start.Add(elapsed), minTargetDelay*3/4, commitBytes)
+		for pacer.AdmitRead(start.Add(elapsed), Subscriber, 0) {
+			pacer.RecordRead(readSize)
+			readBytes += readSize
+		}
+	}
+	require.Less(t, readBytes, maxRateFloor*int(duration/time.Second+1))
+}

@@ -23,7 +23,7 @@ func TestKnownInstabilities(t *testing.T) {
 		scenario  StabilityScenario
 		firstSeed uint64
 	}{
-		{getStabilityScenario("zone cut"), 8},
+		{getStabilityScenario("zone cut"), 43},
 		{StabilityScenario{"zone cut beside a late node", []int{6}, 0.77, false, buildFaultRun((*stabilityRun).cutZoneBesideLateNode, maxFaultLag, 0, 30*time.Second)}, 17},
 		{StabilityScenario{"zone cut with frequent seals", []int{6}, 0.77, false, buildFaultRun((*stabilityRun).cutZoneWithFrequentSeals, maxFaultLag, 0, 30*time.Second)}, 1},
 		{StabilityScenario{"late node on full links", []int{3}, 0.8, false, buildFaultRun((*stabilityRun).delayNode, maxFaultLag, 0, slowDuration)}, 2},
