@@ -9,7 +9,7 @@ Each is a subtest of `TestKnownInstabilities`, which is expected to fail. It tri
 
 | Subtest | Symptom | Cause |
 |---|---|---|
-| `zone cut` | Six of 60 seeds still lag by over 150 ms 50 s after the cut; at first by at most 171 | [The returning followers still catch up](successor-precedence.md), over links that are nearly full |
+| `zone cut` | Three of 60 seeds still lag by over 150 ms 50 s after the cut, with up to 174 | Backlogs are still [replayed over nearly full links](#improved-a-zone-cut) |
 | `zone cut beside a late node` | With one node 60 ms late, 7 of 20 seeds exceed 1 s during the cut, with up to 2.7 s. Without that node none does | Probably that of `late node on full links`, with a third of the links gone; not traced |
 | `zone cut with frequent seals` | With a seal every 3 s, 10 of 20 seeds exceed 1 s after the zone's return, with up to 1.9 s. With the usual 10 s, one does, with 1.1 s | [The returning query nodes compete with their zone's followers](../log-control-loops.md#open-problems). Earlier runs missed it, because the simulated ones did not skip to a checkpoint |
 | `late node on full links` | Lags of up to 1.7 s | [Its peers have no capacity for its groups](../log-control-loops.md#open-problems) |
@@ -22,6 +22,21 @@ The zone cuts and the `late node` lack link capacity. No further tuning was trie
 Seed 6 lagged by 1.05 s, because the slow node resigned 1 s after the onset. We had blamed the threshold, since its commits stayed 1 to 6 ms below it. A trace showed that appends were by then arriving 50 to 300 ms late.
 That delay counted only once the peers reported the node as a slow follower, and the slow link held those reports back for 0.5 s. The node's own commits now confirm it too, if they take twice as long as its peers'.
 The longest lag of seeds 1 to 20 is 0.70 s. The tests are `TestSlowCommitsConfirmAnArrivalDelay` and `TestSlowNodeResignsAlthoughItsPeersReportsAreLate`.
+
+## Improved: a zone cut
+
+Most seeds have recovered 30 s after the cut, and about a third replay for a minute. In seed 8, a subscriber's replay kept one leader's link queue at 50 ms. The pacer compared the delays of commits and deliveries with its target of 40 ms separately,
+but a row passes that queue twice. It now compares their sum.
+
+| Variant | Longest lag of seed 8 after 50 s | Failing seeds of 60 |
+|---|---|---|
+| Before | 160 ms | 6, in an earlier build |
+| Reads of 128 KiB instead of 512 for a follower that is far behind | 169 ms | Not run |
+| Suspending at half the delay while a follower catches up | 183 ms | Not run |
+| The sum, also for suspensions and followers | 144 ms | Not run |
+| **The sum, for the rate only** | 143 ms | 3: seeds 43, 51 and 52 |
+
+The two variants for followers were wrong guesses, made before the trace. The margin is thin: about a dozen other seeds lag by 130 to 149 ms. The test is `TestDelaysOfCommitsAndDeliveriesShareTheTarget`.
 
 ## Seen on clusters: no capacity, or not repeated
 
