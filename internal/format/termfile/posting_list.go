@@ -5,6 +5,8 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
 
 const (
@@ -19,6 +21,7 @@ const (
 	// partitionHeaderSize covers a uint32 with the row count above the 5 bits of the width.
 	partitionHeaderSize = 4
 	widthBitCount       = 5
+	maxDeltaWidth       = 28
 )
 
 // postingList locates the rows of a term with more than maxInlineCount.
@@ -89,8 +92,9 @@ type deltaReader struct {
 	count, width uint32
 }
 
-func (r *deltaReader) getDelta(bitOffset uint32) uint32 {
-	return uint32(binary.LittleEndian.Uint64(r.data[bitOffset/8:]) >> (bitOffset % 8) & (1<<(r.width%32) - 1))
+// readBits returns at least 57 bits from bitOffset on, which hold two deltas.
+func readBits(data []byte, bitOffset uint32) uint64 {
+	return *cast.Pointer[uint64](&data[bitOffset/8]) >> (bitOffset % 8)
 }
 
 func (f *File) readPartition(list postingList, partition uint32) deltaReader {
@@ -109,7 +113,7 @@ func (f *File) readPartition(list postingList, partition uint32) deltaReader {
 	}
 	header := binary.LittleEndian.Uint32(encoded)
 	r := deltaReader{f.data[list.offset+start+partitionHeaderSize:], header >> widthBitCount, header % (1 << widthBitCount)}
-	if r.width == 0 || int(r.count)*int(r.width) > 8*len(encoded) {
+	if r.width == 0 || r.width > maxDeltaWidth || int(r.count)*int(r.width) > 8*len(encoded) {
 		f.MarkCorrupt()
 		return deltaReader{}
 	}
@@ -117,14 +121,20 @@ func (f *File) readPartition(list postingList, partition uint32) deltaReader {
 }
 
 func (f *File) appendPartitionRows(rows []uint32, list postingList, partition uint32) []uint32 {
-	deltas, row, bitOffset := f.readPartition(list, partition), partition<<list.shift, uint32(0)
-	rows = slices.Grow(rows, int(deltas.count))
-	output := rows[len(rows):][:deltas.count]
-	for index := range output {
-		row += deltas.getDelta(bitOffset)
-		output[index], bitOffset = row, bitOffset+deltas.width
+	deltas := f.readPartition(list, partition)
+	rows = slices.Grow(rows, int(deltas.count)+1)
+	decodeDeltas(cast.Slice[[2]uint32](rows[len(rows):][:deltas.count+1]), deltas.data, deltas.width, partition<<list.shift)
+	return rows[:len(rows)+int(deltas.count)]
+}
+
+func decodeDeltas(pairs [][2]uint32, data []byte, width, row uint32) {
+	mask, bitOffset := uint32(1)<<(width%32)-1, uint32(0)
+	for index := range pairs {
+		packed := readBits(data, bitOffset)
+		first := row + uint32(packed)&mask
+		row, bitOffset = first+uint32(packed>>(width%32))&mask, bitOffset+2*width
+		pairs[index][0], pairs[index][1] = first, row
 	}
-	return rows[:len(rows)+len(output)]
 }
 
 // appendListRows appends the rows of list in [start, end), in ascending order.
@@ -175,7 +185,7 @@ func (f *File) containsListRow(list postingList, row uint32) bool {
 	}
 	deltas, current := f.readPartition(list, row>>list.shift), row>>list.shift<<list.shift
 	for bitOffset := uint32(0); bitOffset < deltas.count*deltas.width; bitOffset += deltas.width {
-		if current += deltas.getDelta(bitOffset); current >= row {
+		if current += uint32(readBits(deltas.data, bitOffset)) & (1<<(deltas.width%32) - 1); current >= row {
 			return current == row
 		}
 	}
@@ -198,33 +208,30 @@ func (f *File) markListRows(list postingList, rows []uint32, marks []uint8, scra
 		for count < len(rows) && rows[count]>>list.shift == partition {
 			count++
 		}
-		switch {
-		case count == 1:
+		if count == 1 {
 			marks[0] |= convertBool(f.containsListRow(list, rows[0]))
-		case list.shift > probeTableBitCount:
-			scratch.partitionRows = f.appendPartitionRows(scratch.partitionRows[:0], list, partition)
+		} else if scratch.partitionRows = f.appendPartitionRows(scratch.partitionRows[:0], list, partition); list.shift > probeTableBitCount {
 			markSortedRows(scratch.partitionRows, rows[:count], marks)
-		default:
-			f.markPartitionRows(list, rows[:count], marks, scratch)
+		} else {
+			scratch.markNearbyRows(scratch.partitionRows, rows[:count], marks)
 		}
 		rows, marks = rows[count:], marks[count:]
 	}
 }
 
-// markPartitionRows takes rows of one partition. A table avoids the mispredicted branches of a merge, and is never cleared between
-// partitions, because its cells hold the number of the call that wrote them.
-func (f *File) markPartitionRows(list postingList, rows []uint32, marks []uint8, scratch *Scratch) {
-	if scratch.probeNumber++; scratch.probeNumber == 0 {
-		clear(scratch.probeTable[:])
-		scratch.probeNumber++
+// markNearbyRows is markSortedRows for rows that differ only in their lowest probeTableBitCount bits. A table avoids the mispredicted
+// branches of a merge. Its cells hold the number of the call that wrote them, so it is rarely cleared.
+func (s *Scratch) markNearbyRows(members, rows []uint32, marks []uint8) {
+	if s.probeNumber++; s.probeNumber == 0 {
+		clear(s.probeTable[:])
+		s.probeNumber++
 	}
-	deltas, row, number := f.readPartition(list, rows[0]>>list.shift), rows[0]>>list.shift<<list.shift, scratch.probeNumber
-	for bitOffset := uint32(0); bitOffset < deltas.count*deltas.width; bitOffset += deltas.width {
-		row += deltas.getDelta(bitOffset)
-		scratch.probeTable[row%(1<<probeTableBitCount)] = number
+	number := s.probeNumber
+	for _, row := range members {
+		s.probeTable[row%(1<<probeTableBitCount)] = number
 	}
 	for index, row := range rows {
-		marks[index] |= convertBool(scratch.probeTable[row%(1<<probeTableBitCount)] == number)
+		marks[index] |= convertBool(s.probeTable[row%(1<<probeTableBitCount)] == number)
 	}
 }
 

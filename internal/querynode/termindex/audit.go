@@ -2,6 +2,7 @@ package termindex
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -33,10 +34,11 @@ func (c *column) isMostlyDead(s attachedSegment) bool {
 	var sampledCount int
 	if guardReads(slices.Values([]*segment{s.segment}), func() error {
 		var rowNumbers []uint32
+		unlimited := slices.Repeat([]uint64{math.MaxUint64}, len(c.collection.shards))
 		for attempt := 0; attempt < 4*sampleRowCount && sampledCount < sampleRowCount && s.GetRowCount() > 0; attempt++ {
 			row := rand.Uint32N(s.GetRowCount())
 			rowNumbers = s.AppendIndexedRows(rowNumbers[:0], row, row+1)
-			rows, sampledCount = s.appendRowIDs(rows, rowNumbers), sampledCount+len(rowNumbers)
+			rows, sampledCount = s.appendRowIDs(rows, rowNumbers, unlimited), sampledCount+len(rowNumbers)
 		}
 		return nil
 	}) != nil {

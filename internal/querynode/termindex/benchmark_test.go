@@ -9,11 +9,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
-var benchmarkRowCount = flag.Int("term-rows", 1<<20, "rows of the term index's benchmarks")
+var (
+	benchmarkRowCount = flag.Int("term-rows", 1<<20, "rows of the term index's benchmarks")
+	benchmarkColumns  = flag.String("term-columns", `"" in attributes.keywords && attributes.contributor == "" && attributes.category == 0 && attributes.date > "2015-01-01"`,
+		"a filter on the attributes that BenchmarkPhotos indexes")
+)
 
 const benchmarkShardCount = 256
 
@@ -49,8 +55,6 @@ func selectKeyword(share float64) string {
 	return fmt.Sprintf(`"word%d" in attributes.keywords`, int(3.56/share))
 }
 
-const allPhotoColumns = `"" in attributes.keywords && attributes.contributor == "" && attributes.category == 0 && attributes.date > "2015-01-01"`
-
 func getProcessTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
@@ -59,7 +63,7 @@ func getProcessTime() time.Duration {
 
 // applyPhotos offers rows to the index alone, one a record. Without replicas, merges find no dead rows.
 func (f *fixture) applyPhotos(photos []record.Row, rowCount int) (applied []uint64) {
-	f.requireIndexed(allPhotoColumns)
+	f.requireIndexed(*benchmarkColumns)
 	for _, s := range f.shards {
 		s.swapReplica(nil)
 	}
@@ -86,11 +90,11 @@ func BenchmarkPhotos(b *testing.B) {
 	applied := f.applyPhotos(photos, *benchmarkRowCount)
 	b.Logf("%.2f µs a row; %d files; %.2f bytes a posting; %.1f bytes of disk and %.2f of memory a row",
 		float64((getProcessTime()-startTime).Microseconds())/float64(*benchmarkRowCount), f.node.sumSegments(func(*segment) int64 { return 1 })(),
-		float64(f.node.diskByteCount.Load())/float64(43**benchmarkRowCount), float64(f.node.diskByteCount.Load())/float64(*benchmarkRowCount),
+		float64(f.node.diskByteCount.Load())/float64(f.node.sumSegments(func(s *segment) int64 { return s.GetPostingCount() })()), float64(f.node.diskByteCount.Load())/float64(*benchmarkRowCount),
 		float64(f.node.memoryByteCount.Load())/float64(*benchmarkRowCount))
 
 	// This maps every page, as a running node has.
-	f.node.sumSegments(func(s *segment) int64 { return int64(convertBool(s.VerifyBody(b.Context().Err) == nil)) })()
+	require.Zero(b, f.node.sumSegments(func(s *segment) int64 { return int64(convertBool(s.VerifyBody(b.Context().Err) != nil)) })())
 	random, tested := rand.New(rand.NewPCG(3, 0)), make([]RowID, 1<<20)
 	for index := range tested {
 		shardIndex := random.IntN(len(applied))

@@ -23,8 +23,9 @@ const (
 // columnMatches is the operand for a conjunction of lookups in one column. It intersects them by the row numbers of each file.
 type columnMatches struct {
 	statistics
-	layout *layout
-	routes *routeTable
+	layout  *layout
+	routes  *routeTable
+	applied []uint64
 	// selections has those of all lookups for each segment, the most selective first.
 	selections [][]*termfile.Selection
 	memtables  []memtableMatches
@@ -35,7 +36,7 @@ type columnMatches struct {
 
 // startLookups reads no file. The caller releases the result's layout.
 func (c *column) startLookups(lookups []*termquery.Selector, applied []uint64, scratch *scratch) *columnMatches {
-	m := &columnMatches{}
+	m := &columnMatches{applied: applied}
 	c.mutex.Lock()
 	m.layout, scratch.spans = c.layout.retain(), c.appendRecentSpansLocked(scratch.spans[:0])
 	for _, table := range c.memtables {
@@ -52,7 +53,7 @@ func (c *column) startLookups(lookups []*termquery.Selector, applied []uint64, s
 }
 
 // selectRows reads the dictionaries.
-func (m *columnMatches) selectRows(lookups []*termquery.Selector, applied []uint64, scratch *scratch) {
+func (m *columnMatches) selectRows(lookups []*termquery.Selector, scratch *scratch) {
 	storage := make([]termfile.Selection, len(m.layout.segments)*len(lookups))
 	pointers := make([]*termfile.Selection, len(storage))
 	m.selections = slices.AppendSeq(make([][]*termfile.Selection, 0, len(m.layout.segments)), slices.Chunk(pointers, len(lookups)))
@@ -70,7 +71,7 @@ func (m *columnMatches) selectRows(lookups []*termquery.Selector, applied []uint
 	}
 	// The files also hold the rows of shards that the lookup does not read.
 	var readRowCount int64
-	for shardIndex, end := range applied {
+	for shardIndex, end := range m.applied {
 		if end > 0 {
 			readRowCount += m.routes.shards[shardIndex].rowCount
 		}
@@ -93,6 +94,7 @@ func (m *columnMatches) getRecentRows(scratch *scratch) []RowID {
 		for index := range m.memtables {
 			m.recentRows = m.memtables[index].appendRows(m.recentRows)
 		}
+		m.recentRows = slices.DeleteFunc(m.recentRows, func(row RowID) bool { return row.GetPosition() > getApplied(m.applied, row.GetShardIndex()) })
 		scratch.sortRowIDs(m.recentRows)
 	})
 	return m.recentRows
@@ -120,7 +122,7 @@ func (m *columnMatches) appendSegmentRows(rows []RowID, segmentIndex int, after,
 		return rows
 	}
 	scratch.rowNumbers = selections[0].AppendRows(scratch.rowNumbers[:0], s.findRowAfter(after), s.findRowAfter(last), &scratch.Scratch)
-	return s.appendRowIDs(rows, scratch.filterRowNumbers(selections[1:]))
+	return s.appendRowIDs(rows, scratch.filterRowNumbers(selections[1:]), m.applied)
 }
 
 // appendRowsAboveFloors reads a segment with few matches at once, and any other by its routes that end above their floors.
@@ -129,13 +131,13 @@ func (m *columnMatches) appendRowsAboveFloors(rows []RowID, w window, scratch *s
 	isRead := make([]bool, len(m.selections))
 	for shardIndex := w.after.GetShardIndex(); shardIndex <= w.last.GetShardIndex(); shardIndex++ {
 		routes, floor := &m.routes.shards[shardIndex], w.floors[shardIndex]
-		for end := routes.endIndex; end > routes.firstIndex && m.routes.ends[end-1] > floor; end-- {
+		for end := routes.endIndex; end > routes.firstIndex && m.routes.routes[end-1].end > floor; end-- {
 			switch r := &m.routes.routes[end-1]; {
 			case isRead[r.segmentIndex]:
 			case m.selections[r.segmentIndex][0].GetCount() <= postingsPerRoute*len(m.layout.segments[r.segmentIndex].states):
 				rows, isRead[r.segmentIndex] = m.appendSegmentRows(rows, int(r.segmentIndex), w.after, w.last, scratch), true
 			default:
-				after, last := NewRowID(shardIndex, max(r.start, floor)), NewRowID(shardIndex, m.routes.ends[end-1])
+				after, last := NewRowID(shardIndex, max(r.start, floor)), NewRowID(shardIndex, r.end)
 				rows = m.appendSegmentRows(rows, int(r.segmentIndex), max(after, w.after), min(last, w.last), scratch)
 			}
 		}
@@ -143,8 +145,15 @@ func (m *columnMatches) appendRowsAboveFloors(rows []RowID, w window, scratch *s
 	return rows
 }
 
-// appendRowIDs converts those of rowNumbers, which ascend, that are in attached runs.
-func (s *attachedSegment) appendRowIDs(rows []RowID, rowNumbers []uint32) []RowID {
+func getApplied(applied []uint64, shardIndex uint32) uint64 {
+	if int(shardIndex) >= len(applied) {
+		return 0
+	}
+	return applied[shardIndex]
+}
+
+// appendRowIDs converts those of rowNumbers, which ascend, that are in attached runs and at most at their shard's applied position.
+func (s *attachedSegment) appendRowIDs(rows []RowID, rowNumbers []uint32, applied []uint64) []RowID {
 	rows = slices.Grow(rows, len(rowNumbers))
 	for runs, states := s.GetRuns(), s.states; len(rowNumbers) > 0; runs, states = runs[1:], states[1:] {
 		if row := rowNumbers[0]; len(runs) > 0 && row >= runs[0].FirstRow+runs[0].RowCount {
@@ -155,28 +164,30 @@ func (s *attachedSegment) appendRowIDs(rows []RowID, rowNumbers []uint32) []RowI
 			break
 		}
 		var count int
-		rows, count = s.appendRunRowIDs(rows, &runs[0], states[0].End, rowNumbers)
+		rows, count = s.appendRunRowIDs(rows, &runs[0], min(states[0].End, getApplied(applied, runs[0].ShardIndex)), rowNumbers)
 		rowNumbers = rowNumbers[count:]
 	}
 	return rows
 }
 
 // appendRunRowIDs converts the first count of rowNumbers, which are those in run, and omits the positions above end.
+// rows has the capacity for all of rowNumbers.
 func (s *segment) appendRunRowIDs(rows []RowID, run *termfile.Run, end uint64, rowNumbers []uint32) (_ []RowID, count int) {
-	previousCount, endRow := len(rows), run.FirstRow+run.RowCount
-	if run.IsDense() {
-		for base := NewRowID(run.ShardIndex, run.Start+1) - RowID(run.FirstRow); count < len(rowNumbers) && rowNumbers[count] < endRow; count++ {
-			rows = append(rows, base+RowID(rowNumbers[count]))
+	output, endRow := rows[len(rows):][:len(rowNumbers)], run.FirstRow+run.RowCount
+	if base := NewRowID(run.ShardIndex, run.Start+1) - RowID(run.FirstRow); run.IsDense() {
+		for ; count < len(rowNumbers) && rowNumbers[count] < endRow; count++ {
+			output[count] = base + RowID(rowNumbers[count])
 		}
 	} else {
 		for ; count < len(rowNumbers) && rowNumbers[count] < endRow; count++ {
-			rows = append(rows, NewRowID(run.ShardIndex, min(s.GetPosition(run, rowNumbers[count]), run.End)))
+			output[count] = NewRowID(run.ShardIndex, min(s.GetPosition(run, rowNumbers[count]), run.End))
 		}
 	}
-	for len(rows) > previousCount && rows[len(rows)-1].GetPosition() > end {
-		rows = rows[:len(rows)-1]
+	keptCount := count
+	for keptCount > 0 && output[keptCount-1].GetPosition() > end {
+		keptCount--
 	}
-	return rows, count
+	return rows[:len(rows)+keptCount], count
 }
 
 // findRowNumber takes a position of r.
@@ -184,6 +195,10 @@ func (m *columnMatches) findRowNumber(r *route, position uint64) (row uint32, is
 	if r.isDense {
 		return r.firstRow + uint32(position-r.start-1), true
 	}
+	return m.findSparseRowNumber(r, position)
+}
+
+func (m *columnMatches) findSparseRowNumber(r *route, position uint64) (row uint32, isFound bool) {
 	s := m.layout.segments[r.segmentIndex].segment
 	return s.FindRow(&s.GetRuns()[r.runIndex], position)
 }
@@ -191,23 +206,22 @@ func (m *columnMatches) findRowNumber(r *route, position uint64) (row uint32, is
 func (m *columnMatches) filterRows(rows []RowID, scratch *scratch) []RowID {
 	kept := rows[:0]
 	for len(rows) > 0 {
-		routeIndex := m.routes.findRoute(rows[0])
-		if routeIndex < 0 {
+		r := m.routes.findRoute(rows[0])
+		if r == nil {
 			if _, isFound := slices.BinarySearch(m.getRecentRows(scratch), rows[0]); isFound {
 				kept = append(kept, rows[0])
 			}
 			rows = rows[1:]
 			continue
 		}
-		r, end := &m.routes.routes[routeIndex], m.routes.ends[routeIndex]
 		scratch.rowNumbers = scratch.rowNumbers[:0]
-		for last := NewRowID(rows[0].GetShardIndex(), end); len(rows) > 0 && rows[0] <= last; rows = rows[1:] {
+		for last := NewRowID(rows[0].GetShardIndex(), r.end); len(rows) > 0 && rows[0] <= last; rows = rows[1:] {
 			if row, isFound := m.findRowNumber(r, rows[0].GetPosition()); isFound {
 				scratch.rowNumbers = append(scratch.rowNumbers, row)
 			}
 		}
 		s := m.layout.segments[r.segmentIndex].segment
-		kept, _ = s.appendRunRowIDs(kept, &s.GetRuns()[r.runIndex], end, scratch.filterRowNumbers(m.selections[r.segmentIndex]))
+		kept, _ = s.appendRunRowIDs(kept, &s.GetRuns()[r.runIndex], r.end, scratch.filterRowNumbers(m.selections[r.segmentIndex]))
 	}
 	return kept
 }
@@ -219,10 +233,10 @@ func (m *columnMatches) testRows(rows []RowID, candidates uint64) (selected uint
 	count := 0
 	for ; candidates != 0; candidates &= candidates - 1 {
 		index := bits.TrailingZeros64(candidates) % maxTestedRowCount
-		if routeIndex := m.routes.findRoute(rows[index]); routeIndex < 0 {
+		if r := m.routes.findRoute(rows[index]); r == nil {
 			selected |= uint64(convertBool(m.containsRecentRow(rows[index]))) << index
-		} else if row, isFound := m.findRowNumber(&m.routes.routes[routeIndex], rows[index].GetPosition()); isFound {
-			rowNumbers[count], segmentIndexes[count], indexes[count] = row, m.routes.routes[routeIndex].segmentIndex, uint8(index)
+		} else if row, isFound := m.findRowNumber(r, rows[index].GetPosition()); isFound {
+			rowNumbers[count], segmentIndexes[count], indexes[count] = row, r.segmentIndex, uint8(index)
 			count++
 		}
 	}

@@ -2,6 +2,8 @@ package termindex
 
 import (
 	"cmp"
+	"math"
+	"math/bits"
 	"slices"
 	"sort"
 	"sync"
@@ -118,16 +120,15 @@ func (l *layout) iterateSegments(yield func(*segment) bool) {
 
 // routeTable finds the attached run of a position.
 type routeTable struct {
-	// routes ascend by shard and position. ends[i] is the end of routes[i], and is separate so that a search reads few cache lines.
+	// routes ascend by shard and position.
 	routes []route
-	ends   []uint64
 	shards []shardRoutes
 	// rowCount sums the row numbers of all segments, and indexedRowCount their indexed rows.
 	rowCount, indexedRowCount int64
 }
 
 type route struct {
-	start uint64
+	start, end uint64
 	// firstRow is only set for a dense run.
 	firstRow     uint32
 	runIndex     uint32
@@ -141,6 +142,26 @@ type shardRoutes struct {
 	// The shard has the routes in [firstIndex, endIndex), with rowCount row numbers.
 	firstIndex, endIndex uint32
 	rowCount             int64
+	// The first route that can have position p is at firstIndex + bucketOffsets[p >> bucketShift].
+	bucketShift   uint8
+	bucketOffsets [routeBucketCount]uint8
+}
+
+// routeBucketCount exceeds the usual number of a shard's routes, so that most buckets have one.
+const routeBucketCount = 64
+
+func (s *shardRoutes) fillBuckets(routes []route) {
+	if len(routes) == 0 {
+		return
+	}
+	s.bucketShift = uint8(bits.Len64(routes[len(routes)-1].end / routeBucketCount))
+	offset := 0
+	for bucket := range s.bucketOffsets {
+		for offset < min(len(routes), math.MaxUint8) && routes[offset].end < uint64(bucket)<<s.bucketShift {
+			offset++
+		}
+		s.bucketOffsets[bucket] = uint8(offset)
+	}
 }
 
 func newRouteTable(segments []attachedSegment, shardCount int) *routeTable {
@@ -152,7 +173,7 @@ func newRouteTable(segments []attachedSegment, shardCount int) *routeTable {
 		for segmentIndex, s := range segments {
 			for runs, index := s.GetRuns(), &nextRuns[segmentIndex]; int(*index) < len(runs) && int(runs[*index].ShardIndex) == shardIndex; *index++ {
 				if run := &runs[*index]; s.states[*index].End > run.Start {
-					t.routes = append(t.routes, route{run.Start, run.FirstRow, *index, uint32(segmentIndex), run.IsDense()})
+					t.routes = append(t.routes, route{run.Start, s.states[*index].End, run.FirstRow, *index, uint32(segmentIndex), run.IsDense()})
 					current.rowCount += int64(run.RowCount)
 				}
 			}
@@ -160,11 +181,11 @@ func newRouteTable(segments []attachedSegment, shardCount int) *routeTable {
 		current.endIndex = uint32(len(t.routes))
 		slices.SortFunc(t.routes[current.firstIndex:], func(left, right route) int { return cmp.Compare(left.start, right.start) })
 		for _, r := range t.routes[current.firstIndex:] {
-			state := segments[r.segmentIndex].states[r.runIndex]
-			if t.ends = append(t.ends, state.End); r.start == current.coveredEnd {
-				current.coveredEnd, current.minApplied = state.End, max(current.minApplied, state.MinApplied)
+			if r.start == current.coveredEnd {
+				current.coveredEnd, current.minApplied = r.end, max(current.minApplied, segments[r.segmentIndex].states[r.runIndex].MinApplied)
 			}
 		}
+		current.fillBuckets(t.routes[current.firstIndex:])
 	}
 	for _, s := range segments {
 		t.rowCount, t.indexedRowCount = t.rowCount+int64(s.GetRowCount()), t.indexedRowCount+s.GetIndexedRowCount()
@@ -172,20 +193,15 @@ func newRouteTable(segments []attachedSegment, shardCount int) *routeTable {
 	return t
 }
 
-// findRoute returns the index of the route of id, or -1. Its loop has no branch that depends on the position.
-func (t *routeTable) findRoute(id RowID) int {
+// findRoute returns nil if no segment has id.
+func (t *routeTable) findRoute(id RowID) *route {
 	current, position := &t.shards[id.GetShardIndex()], id.GetPosition()
-	index, count := uint64(current.firstIndex), uint64(current.endIndex-current.firstIndex)
-	if count == 0 {
-		return -1
+	for index := current.firstIndex + uint32(current.bucketOffsets[position>>(current.bucketShift%64)%routeBucketCount]); index < current.endIndex; index++ {
+		if r := &t.routes[index]; position-r.start-1 < r.end-r.start {
+			return r
+		}
 	}
-	for ; count > 1; count -= count / 2 {
-		index += count / 2 & uint64(int64(t.ends[index+count/2-1]-position)>>63)
-	}
-	if position > t.ends[index] || position <= t.routes[index].start {
-		return -1
-	}
-	return int(index)
+	return nil
 }
 
 // appendGaps appends the ranges of (0, end] of a shard that neither the routes nor the memtables cover for a view at applied.

@@ -85,7 +85,7 @@ func (m *Matches) bindLookups(c *Collection, lookups []*termquery.Selector, scra
 	}
 	matches := target.startLookups(lookups, m.applied, scratch)
 	m.columns, m.layouts = append(m.columns, target), append(m.layouts, matches.layout)
-	if matches.selectRows(lookups, m.applied, scratch); len(matches.uncovered) > 0 {
+	if matches.selectRows(lookups, scratch); len(matches.uncovered) > 0 {
 		target.builds.request()
 	}
 	return matches
@@ -214,19 +214,13 @@ func (m *Matches) findFirstPart(whole window, positionCount uint64) window {
 	return part
 }
 
-// removeUnreadRows removes the rows that are in none of the views, at or below their floors, or uncovered.
+// removeUnreadRows removes the rows that are at or below their floors, or uncovered.
 func (m *Matches) removeUnreadRows(rows []RowID, floors []uint64) []RowID {
-	keptCount := 0
-	for _, row := range rows {
-		isKept := convertBool(row.GetPosition() <= m.applied[row.GetShardIndex()])
-		if floors != nil {
-			isKept &= convertBool(row.GetPosition() > floors[row.GetShardIndex()])
-		}
-		rows[keptCount] = row
-		keptCount += int(isKept)
+	if floors != nil {
+		rows = slices.DeleteFunc(rows, func(row RowID) bool { return row.GetPosition() <= floors[row.GetShardIndex()] })
 	}
 	if root := m.root.getStatistics(); len(root.uncovered) > 0 {
-		return slices.DeleteFunc(rows[:keptCount], root.isUncovered)
+		rows = slices.DeleteFunc(rows, root.isUncovered)
 	}
-	return rows[:keptCount]
+	return rows
 }

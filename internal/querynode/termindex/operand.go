@@ -9,7 +9,7 @@ import (
 // operand is a node of a selector, bound to the state of its columns. Its results for an uncovered row have no meaning.
 type operand interface {
 	getStatistics() *statistics
-	// appendRows appends the selected rows of w, each once. They ascend if isOrdered is set.
+	// appendRows appends the selected rows of w that are in the views, each once. They ascend if isOrdered is set.
 	appendRows(rows []RowID, w window, isOrdered bool, scratch *scratch) []RowID
 	// filterRows removes the rows that are not selected from rows, which ascend.
 	filterRows(rows []RowID, scratch *scratch) []RowID
