@@ -22,8 +22,9 @@ const (
 	// maxStreamedSize excludes the responses that would delay the others of a stream.
 	maxStreamedSize = 256 << 10
 	// maxPendingCalls limits the searches of a stream. A client sends further ones as separate calls.
-	maxPendingCalls  = 1024
-	maxBatchSize     = 64
+	maxPendingCalls = 1024
+	maxBatchSize    = 64
+	// A stream with minBusyCallCount calls yields before it sends a message, so that others can join that.
 	minBusyCallCount = 8
 )
 
