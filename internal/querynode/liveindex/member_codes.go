@@ -21,7 +21,7 @@ const (
 func (g *codebookLists) maintainMemberCodes() {
 	encoder, workers := g.getLists().NewGroupEncoder(), processors.NewLowPriorityWorkers(1)
 	for ; g.ctx.Err() == nil; wait.Sleep(g.ctx, checkInterval) {
-		if !encoder.StartPass() || !g.isComplete() {
+		if !g.isComplete() || !g.startEncodingPass(encoder) {
 			continue
 		}
 		for isComplete := false; !isComplete && g.ctx.Err() == nil; {
@@ -32,6 +32,11 @@ func (g *codebookLists) maintainMemberCodes() {
 			}
 		}
 	}
+}
+
+func (g *codebookLists) startEncodingPass(encoder *postings.GroupEncoder) (hasWork bool) {
+	defer g.getLists().BeginSearch().EndRead()
+	return encoder.StartPass()
 }
 
 func (g *codebookLists) encodeNextMembers(encoder *postings.GroupEncoder) (isComplete bool) {

@@ -82,7 +82,9 @@ func newCorpusWithCodebook(t testing.TB, set vectorSet, space vector.Space, code
 		c.slots.SetView(postings.Slot(shardIndex), uint32(shardIndex), &c.views[shardIndex])
 	}
 	c.sources.Reset(c.views)
-	c.lists.NewGroupEncoder().RunStep(c.slots, math.MaxInt, math.MaxInt64)
+	encoder := c.lists.NewGroupEncoder()
+	encoder.StartPass()
+	encoder.RunStep(c.slots, math.MaxInt, math.MaxInt64)
 	c.searcher = c.lists.NewSearcher(space.ComputeDistances)
 	return c
 }

@@ -166,7 +166,7 @@ func (s *storage) addMember(id groupID, added member) (memberCount int) {
 		g.members.Store(grown)
 		s.groups.memory.retire(unsafe.Pointer(table), table.getByteCount())
 	}
-	s.queueGroupIfNeeded(id, g.members.Load(), s.changedGroups.add)
+	s.queueGroupIfNeeded(id, g.members.Load())
 	return len(members) + 1
 }
 
@@ -191,7 +191,7 @@ func (s *storage) removeMembers(id groupID, indexes []int) {
 	}
 	g.members.Store(next)
 	s.retireMembers(table)
-	s.queueGroupIfNeeded(id, next, s.changedGroups.add)
+	s.queueGroupIfNeeded(id, next)
 }
 
 // retireMembers frees a table and its codes once no search can read them.

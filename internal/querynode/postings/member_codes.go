@@ -20,6 +20,8 @@ const (
 	minUncodedMemberCount = 4
 	// A center is the mean of up to centerMemberCount members.
 	centerMemberCount = 32
+	// The codes of a large group save more reads for each byte. The smallest group therefore leaves maxReservedShare of the memory to larger ones.
+	maxReservedShare = 0.1
 	// maxRequestedGroupCount bounds the queue of the groups that searches have opened.
 	maxRequestedGroupCount = 1024
 )
@@ -96,17 +98,11 @@ func (q *groupQueue) add(id groupID) {
 	q.ids = append(q.ids, id)
 }
 
-// takeNewest prefers the groups whose rows have just arrived, because their vectors are in memory.
-func (q *groupQueue) takeNewest() (_ groupID, exists bool) {
+func (q *groupQueue) takeAll() (ids []groupID) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.ids) == 0 {
-		q.ids = nil
-		return 0, false
-	}
-	id := q.ids[len(q.ids)-1]
-	q.ids = q.ids[:len(q.ids)-1]
-	return id, true
+	ids, q.ids = q.ids, nil
+	return ids
 }
 
 func (t *memberTable) needsCodes() bool {
@@ -114,9 +110,9 @@ func (t *memberTable) needsCodes() bool {
 	return count >= minCodedMemberCount && count-t.codes.Load().getCount() >= minUncodedMemberCount
 }
 
-func (s *storage) queueGroupIfNeeded(id groupID, table *memberTable, add func(groupID)) {
+func (s *storage) queueGroupIfNeeded(id groupID, table *memberTable) {
 	if table.needsCodes() && s.groups.getGroup(id).isQueued.CompareAndSwap(false, true) {
-		add(id)
+		s.changedGroups.add(id)
 	}
 }
 
@@ -132,8 +128,8 @@ func (s *storage) requestCodes(id groupID) {
 type GroupEncoder struct {
 	storage *storage
 	coder   *ivf.MemberCoder
-	// postponedIDs have members that the views lacked.
-	postponedIDs  []groupID
+	// remaining holds the member count and the ID of each group that the pass has yet to encode, in ascending order.
+	remaining     []uint64
 	rows          []replica.StoredRow
 	vectors       [centerMemberCount][]float32
 	center, codes []byte
@@ -146,20 +142,18 @@ func (l *Lists) NewGroupEncoder() *GroupEncoder {
 	return &GroupEncoder{storage: l.storage, coder: coder, center: make([]byte, coder.CenterSize())}
 }
 
-// StartPass queues the groups that the previous pass has postponed, and reports whether any group is queued.
+// StartPass takes the groups that have changed, and reports whether there is any work. The caller must be within Lists.BeginSearch.
 func (e *GroupEncoder) StartPass() (hasWork bool) {
 	s := e.storage
-	for _, id := range e.postponedIDs {
-		s.changedGroups.add(id)
+	for _, id := range s.changedGroups.takeAll() {
+		e.remaining = append(e.remaining, uint64(len(s.groups.getGroup(id).members.Load().getMembers()))<<32|uint64(id))
 	}
-	e.postponedIDs = nil
-	s.changedGroups.mutex.Lock()
-	defer s.changedGroups.mutex.Unlock()
-	return len(s.changedGroups.ids)+len(s.requestedGroups) > 0
+	slices.Sort(e.remaining)
+	return len(e.remaining)+len(s.requestedGroups) > 0
 }
 
-// RunStep encodes queued groups until it has read about rowCount vectors, and reports whether none is left. The caller must have acquired the views
-// after Lists.BeginSearch. The codes use only memory that the groups have saved: the lists stay within maxByteCount.
+// RunStep encodes groups, the largest first, until it has read about rowCount vectors, and reports whether the pass is complete. The caller
+// must have acquired the views after Lists.BeginSearch. The codes use only memory that the groups have saved: the lists stay within maxByteCount.
 func (e *GroupEncoder) RunStep(views Views, rowCount int, maxByteCount int64) (isComplete bool) {
 	s := e.storage
 	for ; rowCount > 0; rowCount-- {
@@ -167,14 +161,17 @@ func (e *GroupEncoder) RunStep(views Views, rowCount int, maxByteCount int64) (i
 		select {
 		case id = <-s.requestedGroups:
 		default:
-			var exists bool
-			if id, exists = s.changedGroups.takeNewest(); !exists {
+			last := len(e.remaining) - 1
+			if last < 0 {
+				e.remaining = nil
 				return true
 			}
+			id, e.remaining = groupID(e.remaining[last]), e.remaining[:last]
 			s.groups.getGroup(id).isQueued.Store(false)
 		}
 		table := s.groups.getGroup(id).members.Load()
-		if !table.needsCodes() || s.getByteCount() > maxByteCount {
+		reservedShare := maxReservedShare * minCodedMemberCount / float64(max(len(table.getMembers()), 1))
+		if !table.needsCodes() || float64(s.getByteCount()) > (1-reservedShare)*float64(maxByteCount) {
 			continue
 		}
 		// A read error has been reported to its shard, which will be loaded again.
@@ -192,7 +189,7 @@ func (e *GroupEncoder) encodeGroup(views Views, id groupID, table *memberTable) 
 	members, e.rows = members[start:], e.rows[:0]
 	if end := slices.IndexFunc(members, func(m member) bool { return !views.includes(m.row) }); end >= 0 {
 		members = members[:end]
-		e.storage.queueGroupIfNeeded(id, table, func(id groupID) { e.postponedIDs = append(e.postponedIDs, id) })
+		e.storage.queueGroupIfNeeded(id, table)
 	}
 	for batch := range slices.Chunk(members, filterGroupSize) {
 		e.prefetchSink += views.prefetchRows(len(batch), func(index int) reference { return batch[index].row })
