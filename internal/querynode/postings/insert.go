@@ -175,7 +175,11 @@ func (l *Lists) appendEntry(target *list, named reference, entry *ivf.ListEntry,
 func (l *Lists) writeEntry(state *listState, named reference, entry *ivf.ListEntry, radius ivf.GroupRadius) (_ *listState, index int) {
 	if index = int(state.entryCount.Load()); index == len(state.pages)*pageRowCount {
 		// The copy shares memory with the previous state, whose readers access no entry past its own count.
-		state = &listState{pages: append(state.pages, l.arena.allocatePage()), generation: state.generation}
+		previous := state
+		if state = (&listState{pages: previous.pages, generation: previous.generation}); len(previous.pages) < len(state.inlinePages) {
+			state.pages = append(state.inlinePages[:0], previous.pages...)
+		}
+		state.pages = append(state.pages, l.arena.allocatePage())
 		clear(l.layout.getRadii(state.pages[len(state.pages)-1]))
 	}
 	record := l.layout.getListRecord(state, index)

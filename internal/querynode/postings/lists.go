@@ -69,6 +69,8 @@ type listState struct {
 	// generation alternates between 0 and 1 with each rewrite, which changes the indexes of the entries.
 	generation uint8
 	pages      []page
+	// inlinePages backs the pages of a short list, which saves a scan one cache miss.
+	inlinePages [4]page
 }
 
 // Lists is safe for concurrent use, except that the calls which remove entries must be serial.

@@ -3,7 +3,6 @@ package postings
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
@@ -12,8 +11,6 @@ import (
 )
 
 const (
-	// At the default target, the estimate of a member is memberErrorCount standard errors too low.
-	memberErrorCount = 2.2
 	// memberStepSize members are rescored together, so that their cache misses overlap.
 	memberStepSize = 8
 	// Once minTieCount members with one entry, and at least TopK, have had one distance, the others with that entry count as the same vector.
@@ -159,13 +156,8 @@ func (s *Searcher) estimateMembers(found *foundGroup, memberCount int) []float32
 	m.prefetchSink += vector.PrefetchSlices([][]byte{center, blocks[:len(blocks)/2], blocks[len(blocks)/2:], cast.Slice[byte](found.table.getMembers()[:1])})
 	m.coder.SetCenter(center)
 	m.codeEstimates = slices.Grow(m.codeEstimates[:0], count+ivf.BlockRowCount)
-	m.coder.EstimateMembers(blocks, s.finder.query.getMemberErrorCount(), m.codeEstimates[:(count+ivf.BlockRowCount-1)/ivf.BlockRowCount*ivf.BlockRowCount])
+	m.coder.EstimateMembers(blocks, s.finder.query.getErrorMargin(), m.codeEstimates[:(count+ivf.BlockRowCount-1)/ivf.BlockRowCount*ivf.BlockRowCount])
 	return m.codeEstimates[:count]
-}
-
-// getMemberErrorCount returns the point of a normal distribution whose tail shrinks in proportion to the allowed misses.
-func (q *Query) getMemberErrorCount() float64 {
-	return math.Sqrt(max(memberErrorCount*memberErrorCount+2*q.getTargetRecallAdjustment(), 1))
 }
 
 func (m *memberSearch) isTied(candidate *member, topK int) bool {

@@ -317,6 +317,11 @@ func applyFactorsAVX2(outputs [][2]octet, runs []Run, terms *scanTerms) float32 
 			}
 		}
 	}
+	return reduceMinimumAVX2(minimums)
+}
+
+// reduceMinimumAVX2 takes no NaN, and ends a kernel.
+func reduceMinimumAVX2(minimums archsimd.Float32x8) float32 {
 	var lanes octet
 	minimums = minimums.Min(minimums.Select128FromPair(1, 0, minimums))
 	minimums = minimums.Min(minimums.AsInt32x8().PermuteScalarsGrouped(2, 3, 0, 1).AsFloat32x8())
@@ -333,10 +338,7 @@ func findMinimumAVX2(values []float32) float32 {
 		first, second := archsimd.LoadFloat32x8(&pairs[index][0]), archsimd.LoadFloat32x8(&pairs[index][1])
 		low, high = first.Merge(low, first.Less(low)), second.Merge(high, second.Less(high))
 	}
-	var lanes octet
-	low.Min(high).Store(&lanes)
-	archsimd.ClearAVXUpperBits()
-	return findMinimumPortable(lanes[:])
+	return reduceMinimumAVX2(low.Min(high))
 }
 
 //go:norace
@@ -345,15 +347,19 @@ func subtractRadiiAVX2(estimates []float32, radii []GroupRadius, weight float32)
 	rows := cast.Slice[[BlockRowCount]uint8](radii)[:len(pairs)]
 	weights, minValues := archsimd.BroadcastFloat32x8(weight), archsimd.BroadcastFloat32x8(-math.MaxFloat32)
 	bases, zeros := archsimd.BroadcastUint32x8(groupRadiusBase), archsimd.Uint32x8{}
+	minimums := archsimd.BroadcastFloat32x8(-negativeInfinity)
 	for index := range pairs {
 		words := archsimd.LoadUint8x16(&rows[index]).ExtendToUint16()
 		low, high := words.GetLo().ExtendToUint32(), words.GetHi().ExtendToUint32()
 		first := archsimd.LoadFloat32x8(&pairs[index][0]).Sub(zeros.Merge(low.ShiftAllLeft(groupRadiusShift).Add(bases), low.Equal(zeros)).AsFloat32x8().Mul(weights))
 		second := archsimd.LoadFloat32x8(&pairs[index][1]).Sub(zeros.Merge(high.ShiftAllLeft(groupRadiusShift).Add(bases), high.Equal(zeros)).AsFloat32x8().Mul(weights))
-		minValues.Merge(first, first.Less(minValues)).Store(&pairs[index][0])
-		minValues.Merge(second, second.Less(minValues)).Store(&pairs[index][1])
+		first, second = minValues.Merge(first, first.Less(minValues)), minValues.Merge(second, second.Less(minValues))
+		first.Store(&pairs[index][0])
+		second.Store(&pairs[index][1])
+		minimums = first.Merge(minimums, first.Less(minimums))
+		minimums = second.Merge(minimums, second.Less(minimums))
 	}
-	return findMinimumAVX2(estimates)
+	return reduceMinimumAVX2(minimums)
 }
 
 func countAtMostAVX2(values []float32, limit float32) int {
@@ -383,6 +389,10 @@ func appendIndexesAtMostAVX2(indexes []uint32, values []float32, limit float32) 
 		high := uint64(archsimd.LoadFloat32x8(&group[2]).LessEqual(limits).ToBits()) | uint64(archsimd.LoadFloat32x8(&group[3]).LessEqual(limits).ToBits())<<8
 		indexes = appendSetBits(indexes, low|high<<16, 32*index)
 	}
+	start := 32 * len(groups)
+	for ; start+8 <= len(values); start += 8 {
+		indexes = appendSetBits(indexes, uint64(archsimd.LoadFloat32x8Slice(values[start:]).LessEqual(limits).ToBits()), start)
+	}
 	archsimd.ClearAVXUpperBits()
-	return appendIndexesFrom(indexes, values, 32*len(groups), limit)
+	return appendIndexesFrom(indexes, values, start, limit)
 }

@@ -133,6 +133,10 @@ func appendIndexesAtMostAVX512(indexes []uint32, values []float32, limit float32
 		high := uint64(archsimd.LoadFloat32x16(&group[2]).LessEqual(limits).ToBits()) | uint64(archsimd.LoadFloat32x16(&group[3]).LessEqual(limits).ToBits())<<16
 		indexes = appendSetBits(indexes, low|high<<32, 64*index)
 	}
+	start := 64 * len(groups)
+	for ; start+16 <= len(values); start += 16 {
+		indexes = appendSetBits(indexes, uint64(archsimd.LoadFloat32x16Slice(values[start:]).LessEqual(limits).ToBits()), start)
+	}
 	archsimd.ClearAVXUpperBits()
-	return appendIndexesFrom(indexes, values, 64*len(groups), limit)
+	return appendIndexesFrom(indexes, values, start, limit)
 }

@@ -14,6 +14,8 @@ const (
 	// Below fullRatioDimension the ratio falls in proportion to the dimension, because unrelated rows come that near by chance.
 	maxSeparationRatio = 0.45
 	fullRatioDimension = 256
+	// A scan reads only heads. If those are within equalHeadRatio of that limit, the rows may be equalHeadLimitFactor times as far apart.
+	equalHeadRatio, equalHeadLimitFactor = 0.6, 2.2
 	// FindSimilarRows compares up to maxSignByteCount bytes of signs, and allows signDeviationCount standard deviations of their difference.
 	maxSignByteCount   = 8
 	signDeviationCount = 2
@@ -92,16 +94,21 @@ func (m *Comparer) MeasureSeparation(left, right *ListEntry) (separation float32
 	book := m.book.findLayer(left.List)
 	leftHead, rightHead := book.getHeadNorm(left.Scanned), book.getHeadNorm(right.Scanned)
 	leftTail, rightTail := getTailNorm(left.Scanned), getTailNorm(right.Scanned)
-	squared := 2 * leftHead * rightHead * (1 - m.estimateHeadCosine(left.Scanned, right.Scanned))
+	headSquared := (leftHead-rightHead)*(leftHead-rightHead) + 2*leftHead*rightHead*(1-m.estimateHeadCosine(left.Scanned, right.Scanned))
+	squared := headSquared + (leftTail-rightTail)*(leftTail-rightTail)
 	if len(left.Sketch) > 0 {
 		squared += 2 * leftTail * rightTail * (1 - estimateCosine(left.Sketch[normBitCount/8:], right.Sketch[normBitCount/8:]))
 	}
 	leftNorm, rightNorm := math.Sqrt(leftHead*leftHead+leftTail*leftTail), math.Sqrt(rightHead*rightHead+rightTail*rightTail)
-	squared += (leftHead-rightHead)*(leftHead-rightHead) + (leftTail-rightTail)*(leftTail-rightTail) + (m.normWeight-1)*(leftNorm-rightNorm)*(leftNorm-rightNorm)
+	squared += (m.normWeight - 1) * (leftNorm - rightNorm) * (leftNorm - rightNorm)
 	// The rows of a topic that the codebook lacks share a large residual, so the residual counts only up to that of the training rows.
 	radius, tailNorm := float64(book.nodes[book.getListNode(left.List)].radius), float64(book.MaxNorm)
+	limit := m.separationRatio * min(leftNorm*rightNorm, radius*radius+tailNorm*tailNorm)
+	if len(left.Sketch) > 0 && headSquared <= equalHeadRatio*m.separationRatio*min(leftHead*rightHead, radius*radius) {
+		limit *= equalHeadLimitFactor
+	}
 	resolution := resolutionRatio * leftNorm / float64(book.componentCount)
-	return saturateFloat32(math.Sqrt(max(squared, resolution*resolution))), squared <= m.separationRatio*min(leftNorm*rightNorm, radius*radius+tailNorm*tailNorm)
+	return saturateFloat32(math.Sqrt(max(squared, resolution*resolution))), squared <= limit
 }
 
 func (m *Comparer) estimateHeadCosine(left, right []byte) float64 {
@@ -233,13 +240,21 @@ func (r GroupRadius) getSeparation() float32 {
 	return math.Float32frombits(uint32(r)<<groupRadiusShift + groupRadiusBase)
 }
 
-// ScaleToMemberCount takes the greatest separation in a group, and returns the radius by which its estimates are lowered.
-func (r GroupRadius) ScaleToMemberCount(memberCount int) GroupRadius {
-	return NewGroupRadius(r.getSeparation() * memberCountFactors[min(bits.Len(uint(memberCount-1)), len(memberCountFactors)-1)])
+// A query is nearer to the best of n members than to a given one by a mean, which grows as sqrt(log n), and by a random amount. memberFactors[log2 n]
+// times the separation covers both. The error margin of an entry's code covers most of the random amount, so entryFactors are lower.
+var (
+	memberFactors = [...]float32{0.62, 0.62, 0.7, 0.77, 0.84, 0.9, 0.96, 1.01, 1.06, 1.11, 1.15}
+	entryFactors  = [len(memberFactors)]float32{0.25, 0.25, 0.36, 0.46, 0.55, 0.63, 0.7, 0.76, 0.82, 0.87, 0.92}
+)
+
+func getFactorIndex(memberCount int) int {
+	return min(bits.Len(uint(memberCount-1)), len(memberFactors)-1)
 }
 
-// The nearest of n members lies about sqrt(log n) deviations from their mean. memberCountFactors[log2 n] is that, relative to 64 members.
-var memberCountFactors = [...]float32{0.4, 0.4, 0.55, 0.67, 0.78, 0.87, 0.96, 1.04, 1.11, 1.18, 1.24}
+// ScaleToMemberCount takes the greatest separation in a group, and returns the radius by which the estimates of its entries are lowered.
+func (r GroupRadius) ScaleToMemberCount(memberCount int) GroupRadius {
+	return NewGroupRadius(r.getSeparation() * entryFactors[getFactorIndex(memberCount)])
+}
 
 // getGroupWeight returns by how much, for each unit of its separation, a member of a group may be nearer than another member at distance.
 func (q *Query) getGroupWeight(layerIndex uint8, distance float32) float64 {
@@ -262,7 +277,7 @@ func (q *Query) LowerGroupEstimates(probe Probe, radii []GroupRadius, estimates 
 // EstimateNearestMember returns a distance that the members of a group in list are assumed to exceed, given the exact distance of one of them.
 // radius is not scaled.
 func (q *Query) EstimateNearestMember(list uint32, radius GroupRadius, memberCount int, distance float32) float32 {
-	layer, separation := q.GetLayer(list), float64(radius.ScaleToMemberCount(memberCount).getSeparation())
+	layer, separation := q.GetLayer(list), float64(radius.getSeparation()*memberFactors[getFactorIndex(memberCount)])
 	if converted := q.layers[layer].convertRadius(radius.getSeparation()); q.book.space.Metric != vector.Dot && float64(distance) <= 2*converted*converted {
 		// The query lies within the group, and may be next to any member.
 		return -math.MaxFloat32
