@@ -3,6 +3,7 @@ package test
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -42,11 +43,8 @@ func (m *catalogModel) writeCatalogRows(keyIndexes []int) {
 		for _, keyIndex := range batch {
 			m.writeCount++
 			row := catalogRow{vector: buildVector(m.generator.FillRow, m.writeCount), keyword: m.random.IntN(1 + m.random.IntN(300)), price: m.random.IntN(10_000)}
-			for bit := 0; 1<<bit < categoryCount; bit++ {
-				if row.vector[bit] > 0 {
-					row.category |= 1 << bit
-				}
-			}
+			// Slices of one component make the categories about equally large.
+			row.category = int(math.Abs(float64(row.vector[0]))*200) % categoryCount
 			m.rows[strconv.Itoa(keyIndex)] = row
 			rows = append(rows, client.Row{Key: strconv.Itoa(keyIndex), Vector: row.vector, Attributes: map[string]any{
 				"category": row.category, "keywords": []string{"photo", fmt.Sprint("k", row.keyword)}, "price": row.price,
@@ -167,6 +165,7 @@ func TestIndexedFiltersAgreeWithTheRowsThroughRewritesAndRestarts(t *testing.T) 
 		change()
 		require.GreaterOrEqual(t, m.checkFilters(methods), 0.95)
 	}
+	require.Positive(t, m.sumListMetric("cached_term_searches_total"))
 	require.Positive(t, methods["lists"])
 	require.Positive(t, methods["matches"])
 }

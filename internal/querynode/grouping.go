@@ -193,7 +193,7 @@ func (r *groupRounds) findHits(ctx context.Context) (_ postings.Result, isAnswer
 			r.search.ScaleMissRate(laterRoundMissFactor)
 		}
 		findHits, r.round.TopK, r.hitsPerCost, r.round.Accept = r.search.FindHits, 0, 0, r.acceptRow
-		if mask := r.lookup.lookUpRefinement(r.buildSelector()).newListMask(); mask != nil {
+		if mask := r.lookup.lookUpRefinement(r.buildSelector()).newListMask(r.query.Selection != nil); mask != nil {
 			r.round.TestRows = mask.TestRows
 		}
 	}

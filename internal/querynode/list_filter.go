@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
@@ -11,7 +12,7 @@ import (
 )
 
 // listFilter applies the filter of one search of the lists. The expression decides about each row, and the term index excludes
-// rows beforehand in one of three ways: it tests the rows that the search meets, it also selects the lists of the filter's
+// rows beforehand in one of three ways: it tests the rows that the search meets, it also selects the cached entries of the filter's
 // terms, or it lists all matches and selects their entries.
 type listFilter struct {
 	limitedFilter
@@ -20,6 +21,10 @@ type listFilter struct {
 	// testCount counts the rows that the index has tested. Beyond testLimit, listing the matches would have been cheaper.
 	testCount, testLimit int64
 	selection            *postings.Selection
+	// mask is nil without a selector, and until it is needed.
+	mask *termindex.Mask
+	// evaluatesOnlyHits is set while the index stands in for the expression on the other rows.
+	evaluatesOnlyHits bool
 	// listedRows holds the matches if they are few enough to be scored one by one. It belongs to rowIDPool.
 	listedRows *[]termindex.RowID
 }
@@ -34,14 +39,23 @@ func (f *listFilter) release() {
 
 // prepare chooses how rows are excluded. It sets listedRows if the search should score those instead.
 func (f *listFilter) prepare(scoredCountLimit int) {
-	switch lookup := f.lookup; {
-	case lookup.matches == nil || lookup.uncoveredRowCount > 0:
-	case lookup.prefersListing():
-		f.listMatches(scoredCountLimit)
-	default:
-		f.selection = f.search.SelectTermLists(lookup.terms, lookup.selector, lookup.matches, lookup.applied)
-		f.testLimit = lookup.getTestLimit()
+	if lookup := f.lookup; lookup.matches != nil && lookup.uncoveredRowCount == 0 {
+		if lookup.prefersCachedTerms() {
+			f.selection = f.search.SelectCachedTerms(lookup.terms, lookup.selector, lookup.matches, lookup.applied)
+		}
+		if f.testLimit = lookup.getTestLimit(); f.selection == nil && lookup.prefersListing() {
+			f.listMatches(scoredCountLimit)
+		}
 	}
+	// With fewer live matches the search must be exact, which the lists ensure only for a query with Accept.
+	f.evaluatesOnlyHits = f.listedRows == nil && f.lookup.uncoveredRowCount == 0 && f.lookup.decidesFilter(f.rowFilter) && f.lookup.selectsLiveRows(postings.MinMatchCount)
+}
+
+// acceptHits reports whether all hits pass the expression.
+func (f *listFilter) acceptHits(ctx context.Context, hits []replica.Hit) bool {
+	// Corruption is reported, and ends the attempt.
+	return new(replica.RowVerifier).VerifyHits(hits) != nil ||
+		!slices.ContainsFunc(hits, func(hit replica.Hit) bool { return !f.matchFields(ctx, hit.GetKey(), hit.GetAttributes()) })
 }
 
 // listMatches sets listedRows if there are at most scoredCountLimit matches, and otherwise selection if the lists can locate them.
@@ -49,7 +63,7 @@ func (f *listFilter) listMatches(scoredCountLimit int) {
 	buffer := rowIDPool.Get().(*[]termindex.RowID)
 	*buffer, f.selection, f.testLimit = (*buffer)[:0], nil, 0
 	hasFewRows := true
-	f.lookup.matches.VisitRows(nil, func(rows []termindex.RowID) bool {
+	visit := func(rows []termindex.RowID) bool {
 		if hasFewRows && len(*buffer)+len(rows) <= scoredCountLimit {
 			*buffer = append(*buffer, rows...)
 			return true
@@ -61,7 +75,12 @@ func (f *listFilter) listMatches(scoredCountLimit int) {
 		}
 		f.search.AddRows(f.selection, rows)
 		return true
-	})
+	}
+	if f.lookup.matches.GetMaxCount() <= int64(scoredCountLimit) {
+		f.lookup.matches.VisitRows(nil, visit)
+	} else {
+		f.mask = f.lookup.matches.BuildMask(visit)
+	}
 	if hasFewRows {
 		f.listedRows = buffer
 	} else {
@@ -81,7 +100,13 @@ func (f *listFilter) attachToQuery(ctx context.Context, query *postings.Query, s
 		}
 		return f.acceptFields(ctx, row.GetKey(), row.GetAttributes())
 	}
-	if mask := f.lookup.newListMask(); mask != nil {
+	if query.HasManyMatches = f.evaluatesOnlyHits; f.evaluatesOnlyHits {
+		query.Accept = nil
+	}
+	if f.mask == nil {
+		f.mask = f.lookup.newListMask(f.selection != nil)
+	}
+	if mask := f.mask; mask != nil {
 		query.TestRows = func(rows []termindex.RowID) uint64 {
 			if f.testCount += int64(len(rows)); f.isOverTestLimit() {
 				stop()
@@ -92,9 +117,12 @@ func (f *listFilter) attachToQuery(ctx context.Context, query *postings.Query, s
 }
 
 // newListMask returns nil without a selector.
-func (l *termLookup) newListMask() *termindex.Mask {
+func (l *termLookup) newListMask(hasSelection bool) *termindex.Mask {
 	if l.matches == nil {
 		return nil
+	}
+	if hasSelection {
+		return l.matches.NewMask(min(int(l.estimateTestCount()), selectedTestCount))
 	}
 	return l.matches.NewMask(int(l.estimateTestCount()))
 }

@@ -1,6 +1,7 @@
 package querynode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -133,13 +134,20 @@ func (a listSearch) searchViews(
 
 // findFilteredHits has no result if it has set filter.listedRows.
 func (a listSearch) findFilteredHits(ctx context.Context, query postings.Query, filter *listFilter) (result postings.Result, isAnswered bool, err error) {
-	scoredCountLimit := getMaxScoredCount(query.TopK, a.indexes.vectors.ReadsVectorsFromDisk())
-	for filter.prepare(scoredCountLimit); filter.listedRows == nil; filter.listMatches(scoredCountLimit) {
+	scoredCountLimit := filter.lookup.getMaxScoredCount(query.TopK, a.indexes.vectors.ReadsVectorsFromDisk())
+	for filter.prepare(scoredCountLimit); filter.listedRows == nil; {
 		searchContext, stop := context.WithCancel(ctx)
 		filter.attachToQuery(searchContext, &query, stop)
 		result, isAnswered, err = a.findHits(searchContext, filter.search, query, filter.lookup)
-		if stop(); !filter.isOverTestLimit() || filter.isOverLimit() || ctx.Err() != nil {
-			break
+		switch stop(); {
+		case filter.isOverLimit() || ctx.Err() != nil:
+			return result, isAnswered, cmp.Or(err, ctx.Err())
+		case filter.isOverTestLimit():
+			filter.listMatches(scoredCountLimit)
+		case isAnswered && filter.evaluatesOnlyHits && !filter.acceptHits(ctx, result.Hits):
+			filter.evaluatesOnlyHits = false
+		default:
+			return result, isAnswered, err
 		}
 	}
 	return result, isAnswered, err

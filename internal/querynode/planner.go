@@ -5,6 +5,8 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 // These abbreviate the values of querypb.SearchMethod, which describes them.
@@ -25,23 +27,32 @@ const (
 	rejectionCostRatio = 50
 	// A search may reject rejectionsPerHit rows for each hit, plus minFullPassRowCount, or maxRejectionCountDuringBuild.
 	rejectionsPerHit, maxRejectionCountDuringBuild = 16, 4096
-	// Beyond about maxScoredCount matches, the lists are cheaper than the vectors, of which they read about maxScoredCountOnDisk.
-	maxScoredCount, maxScoredCountOnDisk = 2048, 128
+	// Finding few matches through the lists costs as much as scoring maxScoredCount vectors in memory, or one in scoredRowRatio rows if that is less.
+	maxScoredCount, scoredRowRatio = 1024, 64
 	// A search of the lists tests about as many rows as hold testsPerMatch matches. Up to minListedCount matches are always listed.
-	testsPerMatch, minListedCount = 600, 16384
+	testsPerMatch, minListedCount = 200, 16384
+	// With a selection, a search tests about selectedTestCount members of its groups.
+	selectedTestCount = 4096
 )
 
 // getMaxScoredCount returns the most matches that a search scores one by one although it may use the lists.
-func getMaxScoredCount(topK int, readsVectorsFromDisk bool) int {
+func (l *termLookup) getMaxScoredCount(topK int, readsVectorsFromDisk bool) int {
+	count := postings.MinMatchCount + 2*topK
 	if readsVectorsFromDisk {
-		return maxScoredCountOnDisk + 2*topK
+		return count
 	}
-	return maxScoredCount + 8*topK
+	return count + int(min(l.liveRowCount/scoredRowRatio, maxScoredCount))
 }
 
 // estimateTestCount returns about how many rows a search of the lists tests if the filter does not depend on the vectors.
 func (l *termLookup) estimateTestCount() int64 {
 	return min(testsPerMatch*l.liveRowCount/max(l.estimateCandidateCount(), 1), l.liveRowCount)
+}
+
+// prefersCachedTerms reports whether the matches are too many to be listed for each search. The cached rows of an operand can be
+// far more than the matches of a conjunction.
+func (l *termLookup) prefersCachedTerms() bool {
+	return l.matches.GetMaxCount() > minListedCount && (l.selector.Operation == termquery.OperationLookup || !l.prefersListing())
 }
 
 // prefersListing reports whether listing all matches costs less than testing the rows that a search of the lists meets.
@@ -50,7 +61,9 @@ func (l *termLookup) prefersListing() bool {
 }
 
 // getTestLimit returns the number of tests after which a search lists the matches instead. That bounds the cost of a wrong estimate.
-func (l *termLookup) getTestLimit() int64 { return l.matches.GetMaxCount() + 2*l.estimateTestCount() }
+func (l *termLookup) getTestLimit() int64 {
+	return max(l.matches.GetMaxCount()/2, 3*l.estimateTestCount())
+}
 
 // prefersScan reports whether an exact scan costs less than scoring the candidates one by one.
 func (l *termLookup) prefersScan() bool {

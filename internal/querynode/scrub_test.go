@@ -19,6 +19,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -169,6 +170,7 @@ func TestFilterOmitsNoRowWithCorruptAttributes(t *testing.T) {
 		"offset inside the column":  func() { overwriteFile(t, path, int64(endOffset), []byte{1}) },
 		"value":                     func() { overwriteFile(t, path, int64(bytes.Index(intact, []byte("editorial"))), []byte("x")) },
 	}
+	licence := termquery.SelectTerms("licence", termquery.NewTermSet(termquery.EncodeString("editorial")))
 	for _, filter := range []string{`attributes.licence == "editorial"`, `attributes.licence.contains("edit")`, `attributes.licence.matches("^e")`} {
 		runSearch := func() (*querypb.SearchResponse, error) {
 			return f.node.Search(t.Context(), &querypb.SearchRequest{Selection: f.selectHeads(testTimeout), Vector: makeVector(0), TopK: 1, Filter: filter})
@@ -182,8 +184,8 @@ func TestFilterOmitsNoRowWithCorruptAttributes(t *testing.T) {
 			response, err := runSearch()
 			require.NoError(t, err)
 			require.Len(t, response.Hits, 1)
-			// A reload discards the attribute index that this search has built.
-			f.waitForIncrease(f.node.metrics.rebuilds, 1, func() { f.node.getAssignment().getLoader(f.getShard(0).id).reportCorruption(replica.ErrCorrupt) })
+			// Otherwise the build of the term index could find the next corruption before the search does.
+			require.NoError(t, f.node.getAssignment()[f.schema.Id].indexes.terms.WaitForBuild(t.Context(), licence))
 		}
 	}
 }

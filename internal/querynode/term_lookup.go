@@ -147,6 +147,19 @@ func (l *termLookup) appendLiveRows(rows []replica.StoredRow, selected []termind
 	return rows
 }
 
+// selectsLiveRows reports whether count of the first selected rows are live. It may be false although later ones are.
+func (l *termLookup) selectsLiveRows(count int) bool {
+	selected := l.matches.AppendRows(make([]termindex.RowID, 0, 2*count), 0, termindex.MaxRowID, 2*count)
+	for _, row := range selected {
+		if _, isLive := l.views[row.GetShardIndex()].FindLiveRow(row.GetPosition()); isLive {
+			if count--; count == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // attachToScan makes the scan of input exclude the rows that are not candidates.
 func (l *termLookup) attachToScan(query *vector.Query, input *scanInput) {
 	if l.matches == nil {

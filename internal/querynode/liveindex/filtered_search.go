@@ -1,7 +1,6 @@
 package liveindex
 
 import (
-	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 )
@@ -18,20 +17,13 @@ func (n *Node) ReadsVectorsFromDisk() bool { return n.readahead.isEnabled.Load()
 // StartSelection returns an empty postings.Query.Selection, or nil while the lists cannot locate rows. It invalidates the previous one.
 func (s *Search) StartSelection() *postings.Selection {
 	selection := s.searcher.StartSelection()
-	if _, isAll := selection.GetLists(); isAll {
+	if selection.IsAll() {
 		return nil
 	}
 	return selection
 }
 
-// AddRows selects rows, which are in the views of the search. It overwrites them.
+// AddRows selects rows, which are in the views of the search.
 func (s *Search) AddRows(selection *postings.Selection, rows []termindex.RowID) {
-	for positions := cast.Slice[uint64](rows); len(rows) > 0; {
-		shardIndex, count := rows[0].GetShardIndex(), 0
-		for ; count < len(rows) && rows[count].GetShardIndex() == shardIndex; count++ {
-			positions[count] = rows[count].GetPosition()
-		}
-		selection.AddRows(s.searcher.slots[shardIndex], positions[:count])
-		rows, positions = rows[count:], positions[count:]
-	}
+	selection.AddRows(s.searcher.slots, rows)
 }

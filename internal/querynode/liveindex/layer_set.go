@@ -27,7 +27,7 @@ type layerSet struct {
 	// encoders holds *rowEncoder.
 	encoders  sync.Pool
 	searchers bufferpool.Pool[searcher]
-	termLists *termListCache
+	termCodes *termCodeCache
 }
 
 // recentRowSize estimates the bytes of an element of recentRows, with its key and its share of the map's nodes.
@@ -39,8 +39,7 @@ type slotRow struct {
 }
 
 func (g *codebookLists) newLayerSet(loaded loadedCodebook, lists *postings.Lists) *layerSet {
-	l := &layerSet{codebookLists: g, extensionIDs: loaded.extensionIDs, codebook: loaded.codebook, lists: lists}
-	l.termLists = newTermListCache(l.codebook.ListCount(), int(g.collection.schema.GetShardCount()))
+	l := &layerSet{codebookLists: g, extensionIDs: loaded.extensionIDs, codebook: loaded.codebook, lists: lists, termCodes: newTermCodeCache()}
 	l.encoders.New = func() any { return newRowEncoder(l.codebook) }
 	l.searchers.New = func() *searcher {
 		s := &searcher{slots: make([]postings.Slot, g.collection.schema.GetShardCount())}

@@ -1,5 +1,7 @@
 package postings
 
+import "github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
+
 func (s *Searcher) SetMaxBlockCount(count int) { s.finder.refiner.scanner.maxBlockCount = count }
 
 // CountEntriesWithSketch returns the number of entries, in any list, that have sketch.
@@ -13,4 +15,10 @@ func (l *Lists) CountEntriesWithSketch(sketch []byte) (count int) {
 		}
 	}
 	return count
+}
+
+func (s *Selection) AddPositions(slot Slot, positions []uint64) {
+	for _, position := range positions {
+		s.AddRows([]Slot{slot}, []termindex.RowID{termindex.NewRowID(0, position)})
+	}
 }

@@ -190,7 +190,7 @@ func TestSearchesHoldWhileGroupsChangeConcurrently(t *testing.T) {
 					query.Accept = func(row replica.StoredRow) bool { return slices.Contains(rows, row) }
 					query.Selection = searcher.StartSelection()
 					for _, row := range rows {
-						query.Selection.AddRows(0, []uint64{row.GetPosition()})
+						query.Selection.AddPositions(0, []uint64{row.GetPosition()})
 					}
 				}
 				result, err := searcher.Search(context.Background(), slots, &query)

@@ -66,8 +66,8 @@ type list struct {
 // listState is replaced when the list gains a page or is rewritten. The codes below entryCount never change.
 type listState struct {
 	entryCount atomic.Int32
-	// generation alternates between 0 and 1 with each rewrite, which changes the indexes of the entries.
-	generation uint8
+	// generation counts the rewrites, which change the indexes of the entries. A location has its lowest bit.
+	generation uint32
 	pages      []page
 	// inlinePages backs the pages of a short list, which saves a scan one cache miss.
 	inlinePages [4]page
@@ -126,7 +126,7 @@ func New(codebook *ivf.Codebook) *Lists {
 	}
 	s.arena.pageSize = s.layout.getPageSize()
 	s.groups.memory.initialize(&s.readers)
-	s.locator.initialize(len(s.baseLists), codebook.GetEntriesPerRow())
+	s.locator.initialize(&s.groups.memory, len(s.baseLists), codebook.GetEntriesPerRow())
 	for index := range s.baseLists {
 		s.baseLists[index].initialize(index)
 	}
@@ -192,7 +192,7 @@ func (l *Lists) AssertSearching(search *epoch.Epoch) {
 func (l *Lists) GetByteCount() int64 { return l.getByteCount() }
 
 func (s *storage) getByteCount() int64 {
-	return s.arena.touchedBytes.Load() + s.groups.memory.getByteCount() + s.locator.byteCount.Load()
+	return s.arena.touchedBytes.Load() + s.groups.memory.getByteCount()
 }
 
 // GetEntryCount includes the entries of dead rows. A group has one or two.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 )
 
 // location is an entry's list, the generation of that list, and the entry's index in it.
@@ -15,7 +17,7 @@ type location uint64
 const noLocation = ^location(0)
 
 func newLocation(target *list, state *listState, index int) location {
-	return location(target.index)<<32 | location(state.generation)<<31 | location(index)
+	return location(target.index)<<32 | location(state.generation%2)<<31 | location(index)
 }
 
 func (l location) getList() uint32      { return uint32(l >> 32) }
@@ -47,8 +49,9 @@ type locator struct {
 	// rowWordCount is the number of entries of a row.
 	rowWordCount int
 	// slots is replaced when it grows.
-	slots     atomic.Pointer[[]*slotLocator]
-	byteCount atomic.Int64
+	slots atomic.Pointer[[]*slotLocator]
+	// memory holds the chunks in huge pages, because a search reads them at random.
+	memory *sizedArena
 }
 
 // slotLocator holds the chunks of one slot that have a word.
@@ -72,7 +75,8 @@ type locatorChunk struct {
 	isPresent [locatorChunkLength / 64]uint64
 }
 
-func (l *locator) initialize(baseListCount, entriesPerRow int) {
+func (l *locator) initialize(memory *sizedArena, baseListCount, entriesPerRow int) {
+	l.memory = memory
 	l.indexBitCount, l.rowWordCount = uint(30-bits.Len(uint(max(listHeadroom*baseListCount, minLocatedListCount)))), entriesPerRow
 	l.slots.Store(new([]*slotLocator))
 }
@@ -105,16 +109,29 @@ func (l *locator) clearSlot(slot Slot) {
 	defer s.mutex.Unlock()
 	chunks := *s.chunks.Swap(new([]numberedChunk))
 	for index := range chunks {
-		l.byteCount.Add(-chunks[index].chunk.Load().getByteCount())
+		l.retireChunk(chunks[index].chunk.Load())
 	}
 }
 
-// getByteCount may be called on a nil chunk.
-func (c *locatorChunk) getByteCount() int64 {
-	if c == nil {
-		return 0
+func (c *locatorChunk) getByteCount() int { return int(unsafe.Sizeof(*c)) + 4*len(c.words) }
+
+// allocateChunk returns a copy of header with wordCount words that are noWord.
+func (l *locator) allocateChunk(header *locatorChunk, wordCount int) *locatorChunk {
+	size := header.getByteCount() + 4*wordCount
+	start, _ := l.memory.allocate(size)
+	clear(unsafe.Slice((*byte)(start), size))
+	chunk := (*locatorChunk)(start)
+	if chunk.ranks, chunk.isPresent = header.ranks, header.isPresent; wordCount > 0 {
+		chunk.words = unsafe.Slice((*atomic.Uint32)(unsafe.Add(start, header.getByteCount())), wordCount)
 	}
-	return int64(unsafe.Sizeof(*c)+unsafe.Sizeof(numberedChunk{})) + locatorWordSize*int64(len(c.words))
+	return chunk
+}
+
+// retireChunk may be called with nil.
+func (l *locator) retireChunk(chunk *locatorChunk) {
+	if chunk != nil {
+		l.memory.retire(unsafe.Pointer(chunk), chunk.getByteCount())
+	}
 }
 
 // findWords returns the rowWordCount words of position, or nil.
@@ -149,28 +166,50 @@ func findChunk(chunks []numberedChunk, position uint64, hint int) (index int, ex
 	return low, low < len(chunks) && chunks[low].number == number
 }
 
-// appendWords appends the words of positions, and may append noWord.
-func (l *locator) appendWords(words []locatorWord, slot Slot, positions []uint64) []locatorWord {
-	chunks, index, number := *l.getSlot(slot).chunks.Load(), 0, ^uint64(0)
+// locatedBatchSize rows are located together.
+const locatedBatchSize = 128
+
+// appendWords appends the words of up to locatedBatchSize rows, and may append noWord. slots is indexed by shard.
+// Each loop has one load per row that depends on no other row, so the CPU overlaps their cache misses.
+func (l *locator) appendWords(words []locatorWord, slots []Slot, rows []termindex.RowID) []locatorWord {
+	var chunks [locatedBatchSize]*locatorChunk
+	var numbered []numberedChunk
 	var chunk *locatorChunk
-	for _, position := range positions {
-		if position/locatorChunkLength != number {
+	// Rows of one chunk have one result of this division, which keeps their shard.
+	chunkID, shardIndex, hint := ^termindex.RowID(0), ^uint32(0), 0
+	for index, row := range rows {
+		if row/locatorChunkLength != chunkID {
+			if row.GetShardIndex() != shardIndex {
+				shardIndex, hint = row.GetShardIndex(), 0
+				numbered = *l.getSlot(slots[shardIndex]).chunks.Load()
+			}
+			if len(numbered) > 0 {
+				// The guess is right unless a sweep has removed whole chunks.
+				if guess := row.GetPosition()/locatorChunkLength - numbered[0].number; guess < uint64(len(numbered)) && numbered[guess].number == row.GetPosition()/locatorChunkLength {
+					hint = int(guess)
+				}
+			}
 			var exists bool
-			number, chunk = position/locatorChunkLength, nil
-			if index, exists = findChunk(chunks, position, index); exists {
-				chunk = chunks[index].chunk.Load()
+			chunkID, chunk = row/locatorChunkLength, nil
+			if hint, exists = findChunk(numbered, row.GetPosition(), hint); exists {
+				chunk = numbered[hint].chunk.Load()
 			}
 		}
-		if chunk != nil {
-			found := chunk.findWords(position, l.rowWordCount)
-			for word := range found {
-				words = append(words, locatorWord(found[word].Load()))
-			}
+		chunks[index] = chunk
+	}
+	var found [locatedBatchSize][]atomic.Uint32
+	for index, row := range rows {
+		if chunks[index] != nil {
+			found[index] = chunks[index].findWords(row.GetPosition(), l.rowWordCount)
+		}
+	}
+	for _, rowWords := range found[:len(rows)] {
+		for index := range rowWords {
+			words = append(words, locatorWord(rowWords[index].Load()))
 		}
 	}
 	return words
 }
-
 func (l *locator) setLocation(row reference, isSecond bool, at location) {
 	l.replaceWord(row, isSecond, noWord, l.packLocation(at), true)
 }
@@ -236,7 +275,7 @@ func (l *locator) replaceChunk(target *numberedChunk, isPresent func(words []ato
 			next.isPresent[position/64], count = next.isPresent[position/64]|1<<(position%64), count+1
 		}
 	}
-	next.words = make([]atomic.Uint32, count*l.rowWordCount)
+	next = l.allocateChunk(next, count*l.rowWordCount)
 	for position := uint64(0); previous != nil && position < locatorChunkLength; position++ {
 		source, copied := findPreviousWords(position), next.findWords(position, l.rowWordCount)
 		for word := range min(len(source), len(copied)) {
@@ -244,7 +283,7 @@ func (l *locator) replaceChunk(target *numberedChunk, isPresent func(words []ato
 		}
 	}
 	target.chunk.Store(next)
-	l.byteCount.Add(next.getByteCount() - previous.getByteCount())
+	l.retireChunk(previous)
 	return next
 }
 
@@ -270,7 +309,7 @@ func (l *locator) packSlots() {
 			s.mutex.Lock()
 			chunks := *s.chunks.Load()
 			if isLast = index >= len(chunks); isLast {
-				s.chunks.Store(new(l.dropEmptyChunks(chunks)))
+				l.dropEmptyChunks(s)
 			} else {
 				l.packChunk(&chunks[index])
 			}
@@ -279,13 +318,20 @@ func (l *locator) packSlots() {
 	}
 }
 
-func (l *locator) dropEmptyChunks(chunks []numberedChunk) (kept []numberedChunk) {
+// dropEmptyChunks retires a chunk only once no later search can find it. The caller holds the slot's mutex.
+func (l *locator) dropEmptyChunks(s *slotLocator) {
+	var kept []numberedChunk
+	var dropped []*locatorChunk
+	chunks := *s.chunks.Load()
 	for index := range chunks {
 		if chunk := chunks[index].chunk.Load(); len(chunk.words) == 0 {
-			l.byteCount.Add(-chunk.getByteCount())
+			dropped = append(dropped, chunk)
 		} else {
 			kept = append(kept, chunks[index:index+1]...)
 		}
 	}
-	return kept
+	s.chunks.Store(&kept)
+	for _, chunk := range dropped {
+		l.retireChunk(chunk)
+	}
 }

@@ -129,7 +129,10 @@ func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) 
 	}
 	var taken []candidate
 	taken, f.completeThrough = f.refiner.takeCandidates(count, min(limit, f.refiner.getRetainedLimit()))
-	slices.Sort(taken)
+	// A filter may reject most candidates, and mergeNewMatches then sorts the rest.
+	if f.query.TestRows == nil || f.query.Selection != nil {
+		slices.Sort(taken)
+	}
 	for group := range slices.Chunk(taken, filterGroupSize) {
 		if err := f.resolveCandidates(ctx, group); err != nil {
 			return err

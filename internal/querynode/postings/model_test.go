@@ -244,9 +244,16 @@ func (m *model) searchLists(slots postings.Views, query postings.Query, dropsBlo
 	}
 	if query.Accept != nil && math.Float32bits(query.Vector[2])%4 > 0 {
 		query.Selection = searcher.StartSelection()
+		var rows []termindex.RowID
+		shardSlots := make([]postings.Slot, modelShardCount)
 		for slot, positions := range selectRows(slots, query) {
-			query.Selection.AddRows(slot, positions)
+			shardSlots[slots[slot].ShardIndex] = slot
+			for _, position := range positions {
+				rows = append(rows, termindex.NewRowID(slots[slot].ShardIndex, position))
+			}
 		}
+		slices.Sort(rows)
+		query.Selection.AddRows(shardSlots, rows)
 	}
 	if query.Accept != nil && math.Float32bits(query.Vector[2])%3 > 0 {
 		isSelected := map[termindex.RowID]bool{}
@@ -431,7 +438,7 @@ func TestExcludedEntriesAreNotScanned(t *testing.T) {
 	query.Selection = searcher.StartSelection()
 	require.Zero(t, countScannedRows())
 	row, _ := views[0].ChooseRow(1)
-	query.Selection.AddRows(m.shards[0].slot, []uint64{row.GetPosition()})
+	query.Selection.AddPositions(m.shards[0].slot, []uint64{row.GetPosition()})
 	require.Contains(t, []int{ivf.BlockRowCount, 2 * ivf.BlockRowCount}, countScannedRows())
 	query.Selection = nil
 	require.GreaterOrEqual(t, int64(countScannedRows()), m.lists.GetEntryCount())

@@ -191,7 +191,7 @@ func (r *listRewrite) replaceState(removed []storedRow) {
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
 	r.previous = target.state.Load()
-	r.next = &listState{generation: r.previous.generation ^ 1}
+	r.next = &listState{generation: r.previous.generation + 1}
 	entryCount := int(r.previous.entryCount.Load())
 	var memberIndexes []int
 	for index := range entryCount {

@@ -7,6 +7,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 )
 
+// MinMatchCount is the number of matches below which a search with Query.Accept is exact.
+const MinMatchCount = minMatchCount
+
 const (
 	// maxTestedRowCount rows are tested with one call of Query.TestRows, which overlaps their cache misses.
 	maxTestedRowCount = 64

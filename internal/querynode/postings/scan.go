@@ -20,7 +20,7 @@ const (
 // loadedList is a snapshot of a list.
 type loadedList struct {
 	entryCount int
-	generation uint8
+	generation uint32
 	pages      []page
 }
 
@@ -140,7 +140,9 @@ func (s *listScanner) scanLists(ctx context.Context, probeCount int, yieldCore f
 				group[count], ranks[count], count = pending[0], uint32(s.probeCount), count+1
 			}
 		}
-		s.loadLists(group[:count])
+		if s.loadLists(group[:count]); s.selection != nil && s.selection.codes != nil {
+			s.prefetchSink += s.selection.codes.prefetchLists(group[:count])
+		}
 		s.runs, s.runStarts = s.runs[:0], s.runStarts[:0]
 		for index, list := range group[:count] {
 			s.addRuns(list, &s.loadedLists[index], ranks[index])

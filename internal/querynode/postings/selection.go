@@ -1,8 +1,9 @@
 package postings
 
 import (
-	"math/bits"
 	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 )
 
 // Selection is the entries that a filtered search scans. It holds a superset of the rows that were added: all members of their groups,
@@ -11,18 +12,21 @@ type Selection struct {
 	lists *Lists
 	// isAll is set if the locator cannot describe the lists.
 	isAll bool
-	// heads is indexed by list. An element is 0, wholeList, or 1 more than the index in entries of the list's last one.
+	// heads is indexed by list. An element is 0, or 1 more than the index in entries of the list's last one.
 	heads         []uint32
 	entries       []selectedEntry
 	selectedLists []uint32
 	// isGroupSelected has a bit for each of groupIDs.
 	isGroupSelected []uint64
 	groupIDs        []groupID
-	words           []locatorWord
-	locations       []location
-}
+	// codes is nil, or selects the entries of codedLists whose codes are 1 in acceptedCodes.
+	codes         *EntryCodes
+	codedLists    []uint64
+	acceptedCodes [mixedCode + 1]uint8
 
-const wholeList = ^uint32(0)
+	words     []locatorWord
+	locations []location
+}
 
 // selectedEntry has the generation and the index of a location. previous is as an element of Selection.heads.
 type selectedEntry struct{ location, previous uint32 }
@@ -40,7 +44,7 @@ func (s *Searcher) StartSelection() *Selection {
 		selection.isGroupSelected[id/64] = 0
 	}
 	selection.entries, selection.selectedLists, selection.groupIDs = selection.entries[:0], selection.selectedLists[:0], selection.groupIDs[:0]
-	selection.isAll = !lists.canLocateRows()
+	selection.isAll, selection.codes, selection.codedLists = !lists.canLocateRows(), nil, nil
 	return selection
 }
 
@@ -49,13 +53,13 @@ func (l *Lists) canLocateRows() bool {
 	return l.settledLayerCount.Load() == 0 && l.locator.canLocate(l.codebook.ListCount())
 }
 
-// AddRows selects the rows of slot at positions, which may be dead. Ascending positions are fastest.
-func (s *Selection) AddRows(slot Slot, positions []uint64) {
+// AddRows selects rows, which may be dead. slots is indexed by shard. Ascending rows are fastest.
+func (s *Selection) AddRows(slots []Slot, rows []termindex.RowID) {
 	if s.isAll {
 		return
 	}
-	for _, at := range s.locateRows(slot, positions) {
-		if list := at.getList(); int(list) < len(s.heads) && s.heads[list] != wholeList {
+	for _, at := range s.locateRows(slots, rows) {
+		if list := at.getList(); int(list) < len(s.heads) {
 			if s.heads[list] == 0 {
 				s.selectedLists = append(s.selectedLists, list)
 			}
@@ -65,10 +69,13 @@ func (s *Selection) AddRows(slot Slot, positions []uint64) {
 	}
 }
 
-// locateRows returns the locations of the entries of positions, except those of groups that it has returned before. Some are noLocation.
-func (s *Selection) locateRows(slot Slot, positions []uint64) []location {
+// locateRows returns the locations of the entries of rows, except those of groups that it has returned before. Some are noLocation.
+func (s *Selection) locateRows(slots []Slot, rows []termindex.RowID) []location {
 	locator, firstGroup := &s.lists.locator, len(s.groupIDs)
-	s.words, s.locations = locator.appendWords(s.words[:0], slot, positions), s.locations[:0]
+	s.words, s.locations = s.words[:0], s.locations[:0]
+	for batch := range slices.Chunk(rows, locatedBatchSize) {
+		s.words = locator.appendWords(s.words, slots, batch)
+	}
 	for _, word := range s.words {
 		if word&groupWordFlag == 0 {
 			s.locations = append(s.locations, locator.unpackLocation(word))
@@ -89,47 +96,39 @@ func (s *Selection) locateRows(slot Slot, positions []uint64) []location {
 	return s.locations
 }
 
-// AddLists selects every entry of the lists that have a bit in bitmap.
-func (s *Selection) AddLists(bitmap []uint64) {
-	for index, word := range bitmap {
-		for ; word != 0; word &= word - 1 {
-			list := uint32(64*index + bits.TrailingZeros64(word))
-			if s.heads[list] == 0 {
-				s.selectedLists = append(s.selectedLists, list)
-			}
-			s.heads[list] = wholeList
-		}
+// AddCodes selects the entries with one of accepted, which are in the lists with a bit in bitmap. It may be called once.
+func (s *Selection) AddCodes(codes *EntryCodes, accepted CodeSet, bitmap []uint64) {
+	accepted.Add(mixedCode)
+	for code := range s.acceptedCodes {
+		s.acceptedCodes[code] = uint8(accepted[code/64] >> (code % 64) & 1)
 	}
+	s.codes, s.codedLists = codes, bitmap
+}
+
+func (s *Selection) hasCodedList(list uint32) bool {
+	return s.codes != nil && s.codedLists[list/64]>>(list%64)&1 != 0
 }
 
 // HasList reports whether a search must scan list.
-func (s *Selection) HasList(list uint32) bool { return s.isAll || s.heads[list] != 0 }
-
-// GetLists returns the lists with a selected entry, in any order, unless the selection is everything.
-func (s *Selection) GetLists() (lists []uint32, isAll bool) { return s.selectedLists, s.isAll }
-
-// GetPlacementVersion changes whenever the first entry of a row may move to another list. It is 0 while rows cannot be located.
-// The lists of a Selection therefore hold its rows for as long as the version before and after AddRows stays. A row may gain a second list meanwhile.
-func (l *Lists) GetPlacementVersion() uint64 {
-	if version := l.placementVersion.Load(); l.canLocateRows() {
-		return version + 1
-	}
-	return 0
+func (s *Selection) HasList(list uint32) bool {
+	return s.isAll || s.heads[list] != 0 || s.hasCodedList(list)
 }
 
+// IsAll reports whether the selection is everything, whichever rows are added.
+func (s *Selection) IsAll() bool { return s.isAll }
+
 // restrictMasks takes a word for each page of list, and clears the bits of the entries that are not selected.
-func (s *Selection) restrictMasks(list uint32, generation uint8, masks []uint64) {
-	next := s.heads[list]
-	if next == wholeList {
-		return
-	}
+func (s *Selection) restrictMasks(list uint32, generation uint32, masks []uint64) {
 	var buffer [maxComparedPageCount]uint64
 	// The locator keeps only the low bits of an index, so the selection repeats after period pages.
 	period := 1 << s.lists.locator.indexBitCount / pageRowCount
 	selected := slices.Grow(buffer[:0], min(len(masks), period))[:min(len(masks), period)]
-	for ; next != 0; next = s.entries[next-1].previous {
+	if s.hasCodedList(list) && !s.codes.selectEntries(list, generation, &s.acceptedCodes, selected) {
+		return
+	}
+	for next := s.heads[list]; next != 0; next = s.entries[next-1].previous {
 		at := location(s.entries[next-1].location)
-		if at.getGeneration() != generation {
+		if at.getGeneration() != uint8(generation%2) {
 			return
 		}
 		if pageIndex := at.getIndex() / pageRowCount & (period - 1); pageIndex < len(selected) {

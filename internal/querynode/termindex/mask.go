@@ -37,10 +37,15 @@ func (b *rowBitmap) locateRow(row RowID) (word *uint64, shift uint64) {
 
 // NewMask returns the mask that is cheapest for about testCount tests.
 func (m *Matches) NewMask(testCount int) *Mask {
-	mask := &Mask{matches: m}
 	if root := m.root.getStatistics(); float64(root.maxCount)*listingCost >= float64(testCount)*root.testCost {
-		return mask
+		return &Mask{matches: m}
 	}
+	return m.BuildMask(func([]RowID) bool { return true })
+}
+
+// BuildMask is VisitRows for all rows, and returns a mask that it has built from them. That is nil if visit has returned false.
+func (m *Matches) BuildMask(visit func([]RowID) bool) *Mask {
+	mask, isComplete := &Mask{matches: m}, true
 	b := bitmapPool.Get().(*rowBitmap)
 	b.firstBits = resizeZeroed(b.firstBits, m.shardCount)
 	var positionCount uint64
@@ -55,8 +60,13 @@ func (m *Matches) NewMask(testCount int) *Mask {
 			word, shift := b.locateRow(row)
 			*word |= 1 << shift
 		}
-		return true
+		isComplete = visit(rows)
+		return isComplete
 	})
+	if !isComplete {
+		bitmapPool.Put(b)
+		return nil
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	mask.bitmap, m.masks = b, append(m.masks, mask)
