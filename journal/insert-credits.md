@@ -62,7 +62,7 @@ The targets are 85% at 3x and 10x, and 75% with 2,000 callers. An earlier run of
 Of 160 single rows that the Go client wrote beside each load, none failed, against up to 129 before.
 
 The gRPC capacity averaged 138 inserts/s after the change and 168 before it, so at 3x and 10x the absolute goodput was about 17% lower. Three more alternating runs gave 92-228 after and 157-218 before, and three pauses each 139-170 and 133-211.
-In the slow runs the other nodes' core was as busy as in the fast ones, which suggests noise, but **a loss of capacity is not excluded**. It needs a quiet machine.
+Four further pairs averaged 172 after and 163 before, with a goodput at 3x of 121, 93, 93 and **82**% after, and 89, 101, 123 and 107% before. The difference is therefore probably noise, but only a quiet machine can exclude a small loss.
 
 | With all nodes on two shared cores, gRPC | Before | After |
 |---|---|---|
