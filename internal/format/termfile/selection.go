@@ -92,10 +92,6 @@ func (f *File) visitRanges(bounds []string, c *Cursor, visit func(c *Cursor, end
 // GetCount returns the number of rows. A row counts once for each selected term, up to the file's row count in total.
 func (s *Selection) GetCount() int { return s.count }
 
-func (s *Selection) isBitmap() bool {
-	return len(s.lists) == 1 && len(s.rows) == 0 && s.lists[0].isBitmap()
-}
-
 // CountDecodedLists returns the number of lists of which a test decodes a partition. Its other reads are single words.
 func (s *Selection) CountDecodedLists() (count int) {
 	for _, list := range s.lists {

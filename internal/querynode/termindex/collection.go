@@ -119,7 +119,7 @@ func (c *Collection) addMemoryBytes(change int64) {
 	c.node.memoryByteCount.Add(change)
 }
 
-// GetMemoryUse returns the bytes of the memtables, of the running builds and of the segments that could not be written.
+// GetMemoryUse returns the bytes of the memtables, of the running builds and merges, and of the segments that could not be written.
 func (c *Collection) GetMemoryUse() (servingByteCount, rebuildByteCount int64) {
 	return c.memoryByteCount.Load(), 0
 }

@@ -359,7 +359,7 @@ func (f *fixture) checkLookup(r *read, expression string, random *rand.Rand) (is
 		isUncovered := slices.ContainsFunc(m.GetUncoveredRanges(), func(r Range) bool {
 			return r.ShardIndex == row.GetShardIndex() && r.Start < row.GetPosition() && row.GetPosition() <= r.End
 		})
-		isExpected := !isUncovered && (isMatch[row] || isListed && !(m.IsExact() && compiled.IsSelectorExact()))
+		isExpected := !isUncovered && (isMatch[row] || isListed && (!m.IsExact() || !compiled.IsSelectorExact()))
 		if mayMatch := isListed || isUncovered; isListed != isExpected || result.isMasked[0][row] != mayMatch || result.isMasked[1][row] != mayMatch {
 			t.Fatalf("%s on shard %d, position %d: matches %t, listed %t, uncovered %t, masked %t and %t",
 				expression, row.GetShardIndex(), row.GetPosition(), isMatch[row], isListed, isUncovered, result.isMasked[0][row], result.isMasked[1][row])

@@ -20,6 +20,9 @@ const (
 	// otherwise invalidate its part of the result.
 	maxLoadingSegmentCount = 64
 
+	// mergeBytesPerRow covers the live rows, the row map, the ordinals and the longest posting list.
+	mergeBytesPerRow = 16
+
 	droppedRow = math.MaxUint32
 )
 
@@ -177,6 +180,9 @@ func (m *merge) replaceInputs(generations []uint64, auditTime time.Time) error {
 	for _, input := range m.inputs {
 		content.maxByteCount += int64(len(input.GetBytes()))
 	}
+	memoryByteCount := mergeBytesPerRow * int64(m.firstIndexes[len(m.inputs)])
+	c.collection.addMemoryBytes(memoryByteCount)
+	defer c.collection.addMemoryBytes(-memoryByteCount)
 	var minApplied []uint64
 	content.write = func(output *termfile.Writer) error {
 		return guardReads(m.iterateSegments, func() (err error) {

@@ -76,7 +76,7 @@ type metrics struct {
 func NewNode(config Config) *Node {
 	workerCount := int64(config.BuildWorkerCount)
 	n := &Node{
-		Config: config, tuning: tuning{memtableRowCount: 16 << 10, maxMergedRowCount: 16_000_000, retryDelay: 5 * time.Second},
+		Config: config, tuning: tuning{memtableRowCount: 16 << 10, maxMergedRowCount: min(16_000_000, config.MemoryLimit/2/mergeBytesPerRow), retryDelay: 5 * time.Second},
 		flushSlots: semaphore.NewWeighted(max(workerCount/2, 2)), buildSlots: semaphore.NewWeighted(workerCount),
 		mergeSlots: [...]*semaphore.Weighted{semaphore.NewWeighted(max(workerCount/2, 2)), semaphore.NewWeighted(max(workerCount/4, 1))},
 	}

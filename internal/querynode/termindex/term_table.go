@@ -18,7 +18,7 @@ const (
 	minSlotCount = 16
 	// rowsPerLink is the number of bits of a link.
 	rowsPerLink  = 32
-	termKeySize  = 16
+	termKeySize  = termquery.TermPaddingSize
 	longTermMark = termKeySize << 56
 )
 
@@ -163,7 +163,7 @@ func (t *termTable) growSlots() {
 // addRow first computes the keys of all terms, and loads their slots in a short loop, so that those cache misses overlap.
 func (t *termTable) addRow(id RowID, key, encodedAttributes []byte) {
 	terms, ends := t.extractor.ExtractTerms(key, encodedAttributes)
-	terms, t.rowKeys = slices.Grow(terms, termKeySize), t.rowKeys[:0]
+	t.rowKeys = t.rowKeys[:0]
 	for index := range len(ends) - 1 {
 		t.rowKeys = append(t.rowKeys, computeKey(terms[ends[index]:ends[index+1]]))
 	}

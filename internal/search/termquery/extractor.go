@@ -1,6 +1,7 @@
 package termquery
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
@@ -48,6 +49,9 @@ func (c Column) String() string {
 	return [...]string{"", "the times of ", "the elements of "}[c.Kind] + name
 }
 
+// TermPaddingSize is the least spare capacity after the terms of ExtractTerms, so that a caller can load whole words.
+const TermPaddingSize = 16
+
 // Extractor computes the terms of rows in one column. It is not safe for concurrent use.
 type Extractor struct {
 	column Column
@@ -81,6 +85,7 @@ func (e *Extractor) ExtractTerms(key, encodedAttributes []byte) (terms []byte, e
 	default:
 		e.endTerm(append(e.terms, tagAbsent))
 	}
+	e.terms = slices.Grow(e.terms, TermPaddingSize)
 	return e.terms, e.ends
 }
 
