@@ -12,6 +12,9 @@ const (
 	// pass up to refinementGrowth times as many as the previous one.
 	refinementRatio  = 3
 	refinementGrowth = 8
+	// A pass over all estimates costs as much as hundreds of refinements. Once a search has refined minReadAheadRowCount rows, such a
+	// pass therefore takes their number divided by readAheadDivisor, even if it needs fewer.
+	minReadAheadRowCount, readAheadDivisor = 512, 4
 	// recordGroupSize records are loaded together.
 	recordGroupSize = 64
 )
@@ -66,7 +69,11 @@ func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, t
 			r.isSlackFinal = true
 			return r.selector.takeCandidates(r.estimates, []scannedList{{end: len(r.estimates) / ivf.BlockRowCount, minEstimate: -infinity}}, count, threshold)
 		}
-		taken, r.completeThrough = r.selector.takeCandidates(r.scanner.estimates, r.scanner.scannedLists[start:], batchSize, threshold+r.scanSlack)
+		passCount, passLimit := batchSize, threshold
+		if isFirstPass := batchSize == refinementRatio*count; start == 0 && isFirstPass && len(r.rows) >= minReadAheadRowCount {
+			passCount, passLimit = max(batchSize, len(r.rows)/readAheadDivisor), limit
+		}
+		taken, r.completeThrough = r.selector.takeCandidates(r.scanner.estimates, r.scanner.scannedLists[start:], passCount, passLimit+r.scanSlack)
 		r.completeCount = len(r.scanner.scannedLists)
 		r.refineCandidates(taken)
 	}
