@@ -40,9 +40,6 @@ type groupMatch struct {
 	memberIndex uint16
 }
 
-// maxKeptRowSetSize bounds the work of clearing matchFinder.resolvedRows.
-const maxKeptRowSetSize = 512
-
 // matchFinder lists the matches of the scanned lists in the order of their estimates.
 type matchFinder struct {
 	refiner refiner
@@ -54,7 +51,7 @@ type matchFinder struct {
 	newMatches, unresolvedGroups []match
 	rejectedCount                int
 	// resolvedRows holds the groups and rows that have been candidates. A row or a group can have two entries, and unsettled copies.
-	resolvedRows map[reference]struct{}
+	resolvedRows referenceSet
 	// settledLayerCount is that of the lists when the query started. encoders are used only if it is positive.
 	settledLayerCount int
 	encoders          [ivf.MaxLayerCount]*ivf.Encoder
@@ -73,10 +70,7 @@ func (f *matchFinder) startQuery(views Views, query *Query) {
 
 // finishQuery drops the references to the caller's memory.
 func (f *matchFinder) finishQuery() {
-	if f.resolvedRows == nil || len(f.resolvedRows) > maxKeptRowSetSize {
-		f.resolvedRows = map[reference]struct{}{}
-	}
-	clear(f.resolvedRows)
+	f.resolvedRows.reset()
 	clear(f.matches)
 	clear(f.newMatches)
 	f.views, f.query, f.matches, f.newMatches = nil, nil, f.matches[:0], f.newMatches[:0]
@@ -150,7 +144,7 @@ func (f *matchFinder) resolveCandidates(ctx context.Context, candidates []candid
 		added := match{refinedRow: f.refiner.rows[row.getIndex()], estimate: row.getEstimate()}
 		switch f.refiner.estimates[row.getIndex()] = noEstimate; {
 		case added.reference.isGroup():
-			if added.id = added.reference.getGroupID(); f.markResolved(newGroupReference(added.id, false)) && !f.query.holdsOut(added.estimate) {
+			if added.id = added.reference.getGroupID(); f.resolvedRows.addReference(newGroupReference(added.id, false)) && !f.query.holdsOut(added.estimate) {
 				pending = append(pending, added)
 			}
 		case !f.query.holdsOut(added.estimate):
@@ -158,7 +152,7 @@ func (f *matchFinder) resolveCandidates(ctx context.Context, candidates []candid
 		}
 	}
 	selected := selectRows(f, f.newMatches[start:], func(row *match) reference { return row.reference })
-	f.newMatches = f.newMatches[:start+len(slices.DeleteFunc(selected, func(row match) bool { return !f.markResolved(row.reference) }))]
+	f.newMatches = f.newMatches[:start+len(slices.DeleteFunc(selected, func(row match) bool { return !f.resolvedRows.addReference(row.reference) }))]
 	// Each of these short loops lets the CPU overlap the cache misses of all the groups.
 	for index := range pending {
 		pending[index].table = groups.getGroup(pending[index].id).members.Load()
@@ -189,13 +183,6 @@ func (f *matchFinder) resolveCandidates(ctx context.Context, candidates []candid
 			return nil
 		}
 	}
-}
-
-// markResolved reports whether named is new to the search.
-func (f *matchFinder) markResolved(named reference) (isNew bool) {
-	previousCount := len(f.resolvedRows)
-	f.resolvedRows[named] = struct{}{}
-	return len(f.resolvedRows) > previousCount
 }
 
 func (f *matchFinder) countCompleteMatches() int {

@@ -53,7 +53,7 @@ func (f *matchFinder) appendNextMember(group match) (exists bool) {
 		batch := members[start:min(start+batchSize, len(members))]
 		for selected := f.testRows(len(batch), func(index int) reference { return batch[index].row }); selected != 0; selected &= selected - 1 {
 			index := bits.TrailingZeros64(selected)
-			if group.reference, group.memberIndex = batch[index].row, uint16(start+index); f.markResolved(group.reference) {
+			if group.reference, group.memberIndex = batch[index].row, uint16(start+index); f.resolvedRows.addReference(group.reference) {
 				f.newMatches = append(f.newMatches, group)
 				return true
 			}
