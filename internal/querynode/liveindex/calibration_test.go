@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 )
 
 // runLeaderTest calls test with a fake clock.
@@ -59,6 +60,47 @@ func TestCalibrationIsRepeatedOnlyAfterAnUpgradeOrWrites(t *testing.T) {
 
 		f.overwriteRows(generator.FillRow)
 		require.EqualValues(t, 2*fixtureKeyCount, f.waitForMeasurements().Calibration.FirstShardPosition)
+	})
+}
+
+func TestCalibrationOfThePreviousReleaseStaysUntilTheUpgradeHasEnded(t *testing.T) {
+	generator, base := trainBase(t)
+	runLeaderTest(t, func(t *testing.T) {
+		f := startListFixture(t, base, 1<<30)
+		f.overwriteRows(generator.FillRow)
+		calibration := &metapb.Calibration{CodebookId: f.id, ThresholdOffset: 2}
+		f.becomeLeader(&metapb.Index{Calibration: calibration})
+		f.collection.role.Store(&Role{IsLeader: true, SetShardCount: 1, HasOlderNodes: true})
+		require.True(t, calibration.EqualVT(f.waitForMeasurements().Calibration))
+	})
+}
+
+func TestSampledQueriesRaiseTheThresholdOnlyWhileTheyMissTheTarget(t *testing.T) {
+	generator, base := trainBase(t)
+	runLeaderTest(t, func(t *testing.T) {
+		f := startListFixture(t, base, 1<<30)
+		f.overwriteRows(generator.FillRow)
+		f.becomeLeader(&metapb.Index{TargetRecall: 0.95, Calibration: &metapb.Calibration{CodebookId: f.id}})
+		measureIncrease := func(rowOffset float64) float64 {
+			index := f.waitForMeasurements().CloneVT()
+			index.Calibration.ThresholdOffset, index.Calibration.UsualProbeCount = rowOffset, 0
+			f.collection.metadata.Store(index)
+			query := postings.Query{Vector: make([]float32, base.Space().Dimension), TopK: 10}
+			for queryIndex := range uint64(sampledQueryCount) {
+				generator.FillQuery(query.Vector, queryIndex)
+				search := f.collection.BeginSearch(0, func(read func()) { read() })
+				view, _ := f.shard.acquireView()
+				search.AddView(f.shard, &view)
+				require.True(t, search.FinishViews())
+				_, _, err := search.FindHits(t.Context(), query)
+				require.NoError(t, err)
+				search.End()
+				view.Release()
+			}
+			return getCalibration(f.waitForMeasurements(), 1).ThresholdOffset - rowOffset
+		}
+		require.Positive(t, measureIncrease(-4))
+		require.Zero(t, measureIncrease(1))
 	})
 }
 

@@ -84,6 +84,19 @@ func TestNegativeThresholdOffsetIsWithdrawnInATopicThatTheCalibrationLacks(t *te
 	require.Less(t, 2*(1-limited.getRecall()), 1-unlimited.getRecall())
 }
 
+func TestQueryCalibrationRaisesAThresholdThatMissesTheTarget(t *testing.T) {
+	t.Parallel()
+	c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), recallSpace, recallRowCount, recallRowCount)
+	w, tooLow := c.newWorkload(t, 1000, 10, ""), postings.Calibration{ThresholdOffset: -2.5}
+	require.Less(t, c.measureCalibratedRecall(t, w, defaultTarget, 1, tooLow), defaultTarget)
+	calibrator := postings.NewQueryCalibrator(1, tooLow)
+	for _, query := range w.queries[:500] {
+		require.NoError(t, calibrator.MeasureQuery(t.Context(), c.searcher, c.slots, query.Vector))
+	}
+	recall := c.measureCalibratedRecall(t, workload{w.queries[500:], w.expected[500:]}, defaultTarget, 1, calibrator.GetCalibration())
+	require.InDelta(t, defaultTarget+0.015, recall, 0.015)
+}
+
 func TestIdenticalVectorsGiveNoNegativeThresholdOffset(t *testing.T) {
 	t.Parallel()
 	generator := synthetic.New(1, recallSpace.Dimension)

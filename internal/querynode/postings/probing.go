@@ -183,5 +183,10 @@ func (s *Searcher) computeNearness(ctx context.Context, sample []match, hitCount
 	if len(s.hits) >= hitCount {
 		bound = min(bound, s.hits[hitCount-1].Distance)
 	}
-	return -math.Log(max(float64(bound/median), minNearRatio)), nil
+	nearness := -math.Log(max(float64(bound/median), minNearRatio))
+	if s.remoteness == 1 {
+		// The rows of a topic that the codebook lacks differ in the very directions that decide their lists.
+		nearness /= 2
+	}
+	return nearness, nil
 }

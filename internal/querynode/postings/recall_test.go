@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -166,6 +167,25 @@ func TestRecallHoldsForATopicThatTheCodebookLacks(t *testing.T) {
 	c := newDriftedCorpus(t, 768, 16_000, 1000)
 	require.Positive(t, c.codebook.SketchSize())
 	c.requireRecall(t, c.newWorkload(t, recallQueryCount/2, 10, ""), defaultTarget, 1, "unseen topic")
+}
+
+// The members of a shoot have nearly parallel tails, which the scan does not expect of a query and a row.
+func TestRecallHoldsForQueriesInsideShootsWithSketches(t *testing.T) {
+	t.Parallel()
+	const dimension, rowCount = 768, 60_000
+	generator := synthetic.New(1, dimension)
+	codebook := trainCodebook(t, generator, vector.Space{Dimension: dimension, Metric: vector.Cosine}, 20_000)
+	require.Positive(t, codebook.SketchSize())
+	c := newCorpusWithCodebook(t, functionSet{
+		func(output []float32, index uint64) { checker.FindShoot(index).FillPhoto(output, generator, index) },
+		func(output []float32, index uint64) {
+			checker.FindShoot(index*7919%rowCount).FillPhoto(output, generator, rowCount+index)
+		},
+	}, vector.Space{Dimension: dimension, Metric: vector.Cosine}, codebook, rowCount)
+	w := c.newWorkload(t, 500, 10, "")
+	for _, nodeCount := range []int{1, 3} {
+		require.Greater(t, c.requireRecall(t, w, defaultTarget, nodeCount, "in a shoot").getRecall(), 0.98)
+	}
 }
 
 func TestNodesDoOnlyTheirShareOfTheWork(t *testing.T) {

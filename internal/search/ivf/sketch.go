@@ -52,8 +52,8 @@ type tailEstimator struct {
 	levels         sketchLevels
 	// cosineUnit is the cosine for which one level of agreement with a sketch stands.
 	cosineUnit, maxAgreement float64
-	// A sketch's cosine is multiplied by shrinkage, unless it exceeds significantCosine. cosineMargin is then added.
-	shrinkage, significantCosine, cosineMargin float64
+	// A sketch's cosine below significantCosine is multiplied by shrinkage, and gains shrunkMargin. Any other gains cosineMargin.
+	significantCosine, shrinkage, shrunkMargin, cosineMargin float64
 }
 
 // sketchLevels is the first components of a query's tail, quantized from 0 to maxSketchLevel, in two forms.
@@ -92,9 +92,9 @@ func (t *tailEstimator) setQuery(book *Codebook, v *splitVector, errorMargin, co
 	}
 
 	count := 8 * book.sketchSize
-	t.shrinkage, t.cosineMargin = 1, 0
+	t.shrinkage, t.shrunkMargin, t.cosineMargin = 1, 0, 0
 	if errorMargin > 0 {
-		t.setErrorModel(book, usualSquaredNorm/max(v.tailSquaredNorm, minWorkingNorm), errorMargin, codeError)
+		t.setErrorModel(book, usualSquaredNorm, max(v.tailSquaredNorm, minWorkingNorm), errorMargin, codeError)
 	}
 	step := sketchLevelStep * getDeviation(v.tailSquaredNorm, len(v.working))
 	book.kernel.encodeLevels(cast.Slice[byte](t.levels.planes), v.scratch[:count], v.working[:count], float32(1/step))
@@ -104,21 +104,26 @@ func (t *tailEstimator) setQuery(book *Codebook, v *splitVector, errorMargin, co
 	}
 }
 
-// setErrorModel takes the share of the squared norm of the query's tail that is not its excess.
+// setErrorModel takes the squared norm of the query's tail without and with its excess.
 //
 // The sketch's error grows with the whole tail of the query, but its dot product with an unrelated row stays small. The estimate of
 // such a query is therefore shrunk towards 0, by up to the ratio of the variances (journal/rescoring-by-bounds.md).
 //
 // The scan subtracts errorMargin errors of a row's code, which are about codeError each. The two errors are independent, so the sketch
 // adds only what errorMargin errors of their sum exceed that by.
-func (t *tailEstimator) setErrorModel(book *Codebook, usualShare, errorMargin, codeError float64) {
+func (t *tailEstimator) setErrorModel(book *Codebook, usualSquaredNorm, squaredNorm, errorMargin, codeError float64) {
 	sketchVariance := math.Pi/2/float64(8*book.sketchSize-normBitCount) - 1/float64(len(book.center))
 	unrelatedVariance := 1 / float64(len(book.center)-book.componentCount)
-	t.shrinkage = max(usualShare, unrelatedVariance/(unrelatedVariance+sketchVariance))
+	t.shrinkage = max(usualSquaredNorm/squaredNorm, unrelatedVariance/(unrelatedVariance+sketchVariance))
 	t.significantCosine = significantErrorCount * math.Sqrt(sketchVariance)
-	cosineError := math.Sqrt(float64(t.shrinkage*t.shrinkage*sketchVariance) + float64((1-t.shrinkage)*(1-t.shrinkage)*unrelatedVariance))
-	ratio := codeError / max(t.parallelWeight*float64(book.MaxNorm)*cosineError, minWorkingNorm)
-	t.cosineMargin = errorMargin * cosineError / (math.Sqrt(1+float64(ratio*ratio)) + ratio)
+	computeMargin := func(cosineVariance, rowNorm float64) float64 {
+		cosineError := math.Sqrt(cosineVariance)
+		ratio := codeError / max(t.parallelWeight*rowNorm*cosineError, minWorkingNorm)
+		return errorMargin * cosineError / (math.Sqrt(1+float64(ratio*ratio)) + ratio)
+	}
+	t.shrunkMargin = computeMargin(float64(t.shrinkage*t.shrinkage*sketchVariance)+float64((1-t.shrinkage)*(1-t.shrinkage)*unrelatedVariance), float64(book.MaxNorm))
+	// A related row shares the query's excess.
+	t.cosineMargin = computeMargin(sketchVariance, max(float64(book.MaxNorm), math.Sqrt(squaredNorm)))
 }
 
 // computeCorrection returns what to add to the score that a scan has estimated. With an error margin, it is negative for a
@@ -126,9 +131,10 @@ func (t *tailEstimator) setErrorModel(book *Codebook, usualShare, errorMargin, c
 func (t *tailEstimator) computeCorrection(k *kernel, sketch []byte) float64 {
 	cosine := float64((t.maxAgreement - float64(2*k.sumDifferences(sketch, &t.levels))) * t.cosineUnit)
 	if cosine < t.significantCosine {
-		cosine = float64(cosine * t.shrinkage)
+		cosine = float64(cosine*t.shrinkage) + t.shrunkMargin
+	} else {
+		cosine += t.cosineMargin
 	}
-	cosine += t.cosineMargin
 	norm := expandBfloat16(binary.LittleEndian.Uint16(sketch))
 	if correction := float64(t.bound.computeBound(norm)) - float64(t.parallelWeight*float64(norm)*cosine); correction > 0 || t.cosineMargin > 0 {
 		return correction
