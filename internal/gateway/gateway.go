@@ -59,7 +59,7 @@ type Config struct {
 
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
-	return Config{HTTPAddress: "127.0.0.1:7400", GRPCAddress: "127.0.0.1:7401", DropRetention: 24 * time.Hour, RecallCPUShare: 0.1, SlowCallThreshold: time.Second}
+	return Config{HTTPAddress: "127.0.0.1:7400", GRPCAddress: "127.0.0.1:7401", DropRetention: 24 * time.Hour, RecallCPUShare: 0.03, SlowCallThreshold: time.Second}
 }
 
 // RegisterFlags binds every field to a flag.

@@ -20,18 +20,17 @@ func TestRecallComparisonReadsSlowShardsInSeparateCalls(t *testing.T) {
 	for shardDuration, expectedCallCount := range map[time.Duration]int64{time.Millisecond: 4, 2 * time.Second: 6, time.Minute: 8} {
 		t.Run(fmt.Sprint(shardDuration), func(t *testing.T) {
 			runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
-				findHits := func(isExact bool) (keys []string) {
-					query := &querypb.SearchRequest{Vector: []float32{40, 0}, TopK: 30, Exact: isExact, IsBackground: true}
-					answer, err := fixture.service.RecallSearcher.FindHits(t.Context(), fixture.latest.Collections[1], query)
-					require.NoError(t, err)
-					for _, hit := range answer.Hits {
+				schema, query := fixture.latest.Collections[1], &querypb.SearchRequest{Vector: []float32{40, 0}, TopK: 30, IsBackground: true}
+				listKeys := func(hits []*querypb.Hit) (keys []string) {
+					for _, hit := range hits {
 						keys = append(keys, hit.Key)
 					}
 					return keys
 				}
 				// Without an index, this is one exact read of all shards.
-				expected := findHits(false)
-				require.Len(t, expected, 30)
+				expected, err := fixture.service.RecallSearcher.FindHits(t.Context(), schema, query)
+				require.NoError(t, err)
+				require.Len(t, expected.Hits, 30)
 
 				var callCount atomic.Int64
 				fixture.setFaults(fakeFaults{finishSearch: func(ctx context.Context, _ string, request *querypb.SearchRequest, _ *querypb.SearchResponse) error {
@@ -41,8 +40,12 @@ func TestRecallComparisonReadsSlowShardsInSeparateCalls(t *testing.T) {
 					assert.LessOrEqual(t, duration, max(shardDuration, 5*time.Second), "the call keeps its views for this long")
 					return wait.Sleep(ctx, duration)
 				}})
-				require.Equal(t, expected, findHits(true))
-				require.Equal(t, expectedCallCount, callCount.Load())
+				query.Exact = true
+				for _, answer := range fixture.service.RecallSearcher.FindExactHits(t.Context(), schema, []*querypb.SearchRequest{query, query}) {
+					require.NoError(t, answer.Err)
+					require.Equal(t, listKeys(expected.Hits), listKeys(answer.Hits))
+				}
+				require.Equal(t, 2*expectedCallCount, callCount.Load())
 			})
 		})
 	}
@@ -54,7 +57,7 @@ func TestRecallComparisonEndsIfASearchHangs(t *testing.T) {
 			return wait.Sleep(ctx, time.Hour)
 		}})
 		query := &querypb.SearchRequest{Vector: []float32{0, 0}, TopK: 1, Exact: true, IsBackground: true}
-		_, err := fixture.service.RecallSearcher.FindHits(t.Context(), fixture.latest.Collections[1], query)
-		require.ErrorContains(t, err, "no fresh replica answered in time")
+		answers := fixture.service.RecallSearcher.FindExactHits(t.Context(), fixture.latest.Collections[1], []*querypb.SearchRequest{query})
+		require.ErrorContains(t, answers[0].Err, "no fresh replica answered in time")
 	})
 }

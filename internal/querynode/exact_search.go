@@ -149,6 +149,7 @@ func (n *queryNode) scanViews(ctx context.Context, space vector.Space, job *sche
 	}
 	n.metrics.batchSizes.Observe(float64(len(queries)))
 	scanner := vector.NewSharedScanner(n.getWorkerCount(&queries[0]), func(ctx context.Context) (vector.Core, error) { return job.AcquireCore(ctx) })
+	scanner.PreservesPageCache = queries[0].isBackground
 	scan := func(queries []vector.Query) ([][]vector.Hit, error) {
 		return scanner.Search(ctx, space, queries, input.sources.Sources)
 	}

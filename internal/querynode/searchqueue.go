@@ -19,20 +19,22 @@ const (
 	// scanOverlapDelay is how long a batch waits for a running scan before it starts beside it. Concurrent scans
 	// slow each other and have smaller batches (journal/search-scheduling.md), but a slow one must not block the rest.
 	scanOverlapDelay = 100 * time.Millisecond
+	// A gateway sends its background searches together. Their batch waits backgroundBatchDelay for all of them, so that they share one pass.
+	backgroundBatchDelay = 20 * time.Millisecond
 )
 
 // scanFunc answers queries from one set of views of shards. It returns one outcome per query.
 type scanFunc func(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []attemptOutcome
 
 // searchQueue limits the concurrent scans of each scheduler.Class, so a costly kind of search delays no other. A
-// search starts at once if none is running.
+// search that is not in the background starts at once if none is running.
 // Otherwise it joins a queued batch with the same shards, so batches grow only with the load.
 type searchQueue struct {
 	scan               scanFunc
 	maxConcurrentScans int
 
 	mutex sync.Mutex
-	// collections has an entry for each key with a running scan.
+	// collections has an entry for each key with a running or queued batch.
 	collections map[scheduler.Class]*collectionQueue
 }
 
@@ -56,7 +58,7 @@ type searchBatch struct {
 	joinTimes   []time.Time
 	hitCount    int
 	callerCount int
-	// overdueTimer sets isOverdue after scanOverlapDelay.
+	// overdueTimer sets isOverdue after scanOverlapDelay or backgroundBatchDelay.
 	overdueTimer *time.Timer
 	isOverdue    bool
 
@@ -93,7 +95,11 @@ func (q *searchQueue) joinBatch(space vector.Space, shards []*servedShard, query
 	if batch = queue.findOpenBatch(shards, query.countFetchedHits()); batch == nil {
 		batch = &searchBatch{key: key, space: space, shards: shards, done: make(chan struct{})}
 		batch.ctx, batch.cancel = context.WithCancel(context.Background())
-		batch.overdueTimer = time.AfterFunc(scanOverlapDelay, func() { q.markOverdue(batch) })
+		delay := scanOverlapDelay
+		if key.IsBackground {
+			delay = backgroundBatchDelay
+		}
+		batch.overdueTimer = time.AfterFunc(delay, func() { q.markOverdue(batch) })
 		queue.batches = append(queue.batches, batch)
 	}
 	batch.queries, batch.joinTimes = append(batch.queries, query), append(batch.joinTimes, time.Now())
@@ -121,6 +127,9 @@ func (q *searchQueue) leaveBatch(batch *searchBatch) {
 	batch.cancel()
 	if queue := q.collections[batch.key]; queue != nil {
 		queue.batches = slices.DeleteFunc(queue.batches, func(queued *searchBatch) bool { return queued == batch })
+		if queue.runningScanCount == 0 && len(queue.batches) == 0 {
+			delete(q.collections, batch.key)
+		}
 	}
 }
 
@@ -134,7 +143,7 @@ func (q *searchQueue) markOverdue(batch *searchBatch) {
 }
 
 func (q *searchQueue) startScansLocked(queue *collectionQueue) {
-	for len(queue.batches) > 0 && (queue.runningScanCount == 0 || queue.batches[0].isOverdue && queue.runningScanCount < q.maxConcurrentScans) {
+	for len(queue.batches) > 0 && (queue.runningScanCount == 0 && !queue.batches[0].key.IsBackground || queue.batches[0].isOverdue && queue.runningScanCount < q.maxConcurrentScans) {
 		batch := queue.batches[0]
 		batch.overdueTimer.Stop()
 		queue.batches = slices.Delete(queue.batches, 0, 1)
@@ -177,7 +186,7 @@ func (q *searchQueue) runBatch(queue *collectionQueue, batch *searchBatch, expec
 	defer q.mutex.Unlock()
 	queue.runningScanCount--
 	queue.lastScanDuration = time.Since(startTime)
-	if q.startScansLocked(queue); queue.runningScanCount == 0 {
+	if q.startScansLocked(queue); queue.runningScanCount == 0 && len(queue.batches) == 0 {
 		delete(q.collections, batch.key)
 	}
 }

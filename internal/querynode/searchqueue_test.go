@@ -59,6 +59,23 @@ func TestQueuedSearchesShareScans(t *testing.T) {
 	close(running.finish)
 }
 
+func TestBackgroundSearchesThatArriveTogetherShareOneScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, scans := newBlockingQueue()
+		shards := []*servedShard{newServedShard(shard.ID{}, vector.Space{}, nil)}
+		canceled, _ := queue.joinBatch(vector.Space{}, shards, searchQuery{isBackground: true})
+		queue.leaveBatch(canceled)
+		require.Empty(t, queue.collections)
+		for range 10 {
+			queue.joinBatch(vector.Space{}, shards, searchQuery{isBackground: true})
+			time.Sleep(time.Millisecond)
+		}
+		running := <-scans
+		close(running.finish)
+		require.Equal(t, 10, running.queryCount)
+	})
+}
+
 func TestScansOverlapOnlyAfterDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue, scans := newBlockingQueue()

@@ -40,6 +40,10 @@ type mutableRow struct {
 	isReturned, isDeleted bool
 }
 
+func (m *mutableIndex) FindExactHits(ctx context.Context, _ *metapb.Collection, queries []*querypb.SearchRequest) []ExactAnswer {
+	return findEachExactAnswer(ctx, m, queries)
+}
+
 func (m *mutableIndex) FindHits(_ context.Context, _ *metapb.Collection, query *querypb.SearchRequest) (Answer, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

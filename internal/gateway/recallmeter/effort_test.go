@@ -32,6 +32,10 @@ func (m *modelIndex) setMissRate(getMissRate func(float64) float64) {
 	m.getMissRate = getMissRate
 }
 
+func (m *modelIndex) FindExactHits(ctx context.Context, _ *metapb.Collection, queries []*querypb.SearchRequest) []ExactAnswer {
+	return findEachExactAnswer(ctx, m, queries)
+}
+
 func (m *modelIndex) FindHits(_ context.Context, _ *metapb.Collection, query *querypb.SearchRequest) (Answer, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

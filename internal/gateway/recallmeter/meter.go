@@ -84,6 +84,8 @@ type measurement struct {
 	// storedRowsRequestedAt is the time of the latest request that was accepted.
 	storedRowsRequestedAt time.Time
 	needsStoredRows       bool
+	// batchSize is 0 until a pass has been slow. Only Run uses it.
+	batchSize int
 }
 
 // New returns nil if config.CPUShare is 0.

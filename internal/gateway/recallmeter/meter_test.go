@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -106,16 +107,28 @@ func (f *fixture) updateIndex(_ context.Context, collectionID uint64, update fun
 
 func (f *fixture) GetState() *metastore.CatalogState { return f.catalogState.Load() }
 
-func (f *fixture) FindHits(ctx context.Context, schema *metapb.Collection, query *querypb.SearchRequest) (Answer, error) {
+func (f *fixture) FindHits(ctx context.Context, schema *metapb.Collection, _ *querypb.SearchRequest) (Answer, error) {
 	f.searchCount.Add(1)
 	select {
 	case <-time.After(f.searchDuration):
 	case <-ctx.Done():
 	}
-	if query.Exact {
-		return buildAnswer(schema.Id, 1, 2), cmp.Or(ctx.Err(), f.searchError)
-	}
 	return buildAnswer(schema.Id, 1, 3), ctx.Err()
+}
+
+// FindExactHits takes as long as one search.
+func (f *fixture) FindExactHits(ctx context.Context, schema *metapb.Collection, queries []*querypb.SearchRequest) []ExactAnswer {
+	_, err := f.FindHits(ctx, schema, nil)
+	return slices.Repeat([]ExactAnswer{{buildAnswer(schema.Id, 1, 2).Hits, cmp.Or(err, f.searchError)}}, len(queries))
+}
+
+// findEachExactAnswer is a FindExactHits for a searcher whose FindHits also answers exact queries.
+func findEachExactAnswer(ctx context.Context, searcher Searcher, queries []*querypb.SearchRequest) (answers []ExactAnswer) {
+	for _, query := range queries {
+		answer, err := searcher.FindHits(ctx, nil, query)
+		answers = append(answers, ExactAnswer{answer.Hits, err})
+	}
+	return answers
 }
 
 func (f *fixture) ReadRandomRows(_ context.Context, _ *metapb.Collection, rowCount int) (map[string][]float32, error) {
@@ -186,7 +199,7 @@ func TestSearchTimeAndMemoryAreBounded(t *testing.T) {
 		}
 		// Each of the two gateways has half of the share of 0.1.
 		require.InDelta(t, (loadDuration/20 + maxBurstDuration/2).Seconds(), f.searchCount.Load(), 2)
-		require.InDelta(t, f.describeIndex(1).RecallByKind["filtered"].SampleCount, f.describeIndex(2).RecallByKind["unfiltered"].SampleCount, 2)
+		require.InDelta(t, f.describeIndex(1).RecallByKind["filtered"].SampleCount, f.describeIndex(2).RecallByKind["unfiltered"].SampleCount, 2*minBatchSize)
 	})
 }
 
@@ -276,4 +289,17 @@ func TestRecallIsReportedIfAnExactSearchTakesAMinute(t *testing.T) {
 		kindCount = len(f.describeIndex(1).RecallByKind)
 	})
 	require.Equal(t, 1, kindCount)
+}
+
+func TestSlowPassComparesManySamples(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, time.Minute)
+		for range 120 {
+			f.recordSearches(100, 1, &querypb.SearchRequest{}, 1, 2)
+			time.Sleep(time.Minute)
+		}
+		// A pass is followed by about 19 minutes without one.
+		require.LessOrEqual(t, f.searchCount.Load(), int64(7))
+		require.GreaterOrEqual(t, int(f.describeIndex(1).RecallByKind["unfiltered"].SampleCount), 2*maxBatchSize)
+	})
 }

@@ -27,10 +27,18 @@ type Answer struct {
 	Effort Effort
 }
 
+// ExactAnswer is the true neighbors of a query, unless it has failed.
+type ExactAnswer struct {
+	Hits []*querypb.Hit
+	Err  error
+}
+
 // Searcher reads a collection for the meter, outside any request.
 type Searcher interface {
-	// FindHits answers query, which has no selection. An exact search has its own timeouts, and its answer has no Position.
+	// FindHits answers query, which has no selection and is not exact.
 	FindHits(ctx context.Context, schema *metapb.Collection, query *querypb.SearchRequest) (Answer, error)
+	// FindExactHits answers exact queries in one pass over the rows. It has its own timeouts.
+	FindExactHits(ctx context.Context, schema *metapb.Collection, queries []*querypb.SearchRequest) []ExactAnswer
 	// ReadRandomRows returns the vectors of up to rowCount rows by key.
 	ReadRandomRows(ctx context.Context, schema *metapb.Collection, rowCount int) (map[string][]float32, error)
 }

@@ -14,7 +14,11 @@ import (
 
 const (
 	// maxBurstDuration is the search time that the meter can save up while it is idle.
-	maxBurstDuration = 5 * time.Second
+	maxBurstDuration = time.Second
+	// One pass over the rows compares up to minBatchSize samples, which takes little longer than one. If it lasts slowPassDuration,
+	// the rows are probably on disk, and the next pass compares up to maxBatchSize (journal/recall-metering-in-batches.md).
+	minBatchSize, maxBatchSize = 16, 64
+	slowPassDuration           = 10 * time.Second
 	// indexedSearchTimeout covers one repeated search, or the reading of the stored rows with all their searches.
 	indexedSearchTimeout = 30 * time.Second
 	// cleanupInterval is how often an idle meter looks for dropped collections.
@@ -54,7 +58,7 @@ type task struct {
 	kind        int
 }
 
-// Run compares one sample at a time until ctx ends. Every stratum of every collection gets a turn in each round.
+// Run compares one batch of samples at a time until ctx ends. Every stratum of every collection gets a turn in each round.
 func (m *Meter) Run(ctx context.Context, searcher Searcher) {
 	if m == nil {
 		return
@@ -137,40 +141,46 @@ func (m *Meter) updateMeasurement(current *measurement, update func()) {
 
 func (m *Meter) runTask(ctx context.Context, searcher Searcher, t task) {
 	current, s := t.measurement, &t.measurement.strata[t.kind]
-	var next *sample
+	var batch []*comparison
 	var needsStoredRows bool
 	m.updateMeasurement(current, func() {
-		for next == nil && len(s.pending) > 0 {
+		for len(batch) < max(current.batchSize, minBatchSize) && len(s.pending) > 0 {
 			if removed := m.removeSampleLocked(s); time.Since(removed.takenAt) < maxSampleAge {
-				next = removed
+				batch = append(batch, &comparison{sample: removed})
 			}
 		}
-		if next == nil && t.kind == storedRows {
+		if len(batch) == 0 && t.kind == storedRows {
 			if needsStoredRows, current.needsStoredRows = current.needsStoredRows, false; !needsStoredRows {
 				current.finishStoredRows()
 			}
 		}
 	})
-	var err error
-	if needsStoredRows {
-		err = m.sampleStoredRows(ctx, searcher, current)
-	} else if next != nil {
-		err = m.compareSample(ctx, searcher, t, next)
+	m.metrics.collectionNames[current.schema.Id] = current.schema.Name
+	countFailure := func(err error) {
+		if err != nil {
+			m.metrics.failures.WithLabelValues(current.schema.Name, kindNames[t.kind]).Inc()
+		}
 	}
-	if m.metrics.collectionNames[current.schema.Id] = current.schema.Name; err != nil {
-		m.metrics.failures.WithLabelValues(current.schema.Name, kindNames[t.kind]).Inc()
+	if needsStoredRows {
+		countFailure(m.sampleStoredRows(ctx, searcher, current))
+	}
+	startTime := time.Now()
+	if findCurrentNeighbors(ctx, searcher, current.schema, batch); time.Since(startTime) >= slowPassDuration {
+		current.batchSize = maxBatchSize
+	}
+	for _, compared := range batch {
+		countFailure(m.recordComparison(ctx, searcher, t, compared))
 	}
 }
 
-// compareSample records the recall of the answer that the user got, and passes its recall at each level to the effortController.
-func (m *Meter) compareSample(ctx context.Context, searcher Searcher, t task, compared *sample) error {
+// recordComparison records the recall of the answer that the user got, and passes its recall at each level to the effortController.
+func (m *Meter) recordComparison(ctx context.Context, searcher Searcher, t task, compared *comparison) error {
 	schema, s := t.measurement.schema, &t.measurement.strata[t.kind]
-	answers, neighbors, err := compared.findCurrentNeighbors(ctx, searcher, schema)
-	if err != nil {
+	if compared.err != nil {
 		m.updateMeasurement(t.measurement, func() { s.addResult(result{measuredAt: time.Now(), isFailed: true}) })
-		return err
+		return compared.err
 	}
-	recall, hasNeighbors, err := compared.computeRecall(neighbors, schema.ShardCount)
+	recall, hasNeighbors, err := compared.computeRecall(compared.neighbors, schema.ShardCount)
 	if err != nil || !hasNeighbors && compared.exactQuery != nil {
 		return err
 	}
@@ -187,7 +197,7 @@ func (m *Meter) compareSample(ctx context.Context, searcher Searcher, t task, co
 	if t.kind == storedRows {
 		return nil
 	}
-	recalls, err := compared.measureLevels(ctx, searcher, schema, answers, neighbors)
+	recalls, err := compared.measureLevels(ctx, searcher, schema)
 	if err == nil {
 		m.updateEffort(ctx, t, recalls, compared.targetRecall)
 	}

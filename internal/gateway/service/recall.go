@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -32,34 +33,39 @@ func (r recallSearcher) newReadRoute(schema *metapb.Collection) *fanout.ReadRout
 
 func (r recallSearcher) FindHits(ctx context.Context, schema *metapb.Collection, query *querypb.SearchRequest) (recallmeter.Answer, error) {
 	route := r.newReadRoute(schema)
-	if query.Exact {
-		return r.findExactHits(ctx, route, query)
-	}
 	best, err := r.findBestHits(ctx, route, query, int(query.TopK), fanout.Query[nodeHits]{Shards: route.AllShards})
 	return best.buildAnswer(int(query.TopK)), err
 }
 
-// findExactHits returns an answer without a position. The duration of each step sets the size of the next.
-func (r recallSearcher) findExactHits(ctx context.Context, route *fanout.ReadRoute, query *querypb.SearchRequest) (recallmeter.Answer, error) {
-	answer := recallmeter.Answer{HitLimit: int(query.TopK), IsExact: true}
-	for rounds, roundCount := r.ListShardRounds(route), 1; len(rounds) > 0; {
+// FindExactHits sends the same step of all queries at once, so that a query node scans its shards once for all of them.
+// The duration of each step sets the size of the next.
+func (r recallSearcher) FindExactHits(ctx context.Context, schema *metapb.Collection, queries []*querypb.SearchRequest) []recallmeter.ExactAnswer {
+	answers := make([]recallmeter.ExactAnswer, len(queries))
+	for rounds, roundCount := r.ListShardRounds(r.newReadRoute(schema)), 1; len(rounds) > 0; {
 		timeout, shards := recallStepTimeout, slices.Concat(rounds[:roundCount]...)
 		if slices.Sort(shards); roundCount == 1 {
 			timeout = singleRoundTimeout
 		}
 		startTime := time.Now()
 		stepContext, cancel := context.WithTimeout(ctx, timeout)
-		best, err := r.findBestHits(stepContext, route, query, answer.HitLimit, fanout.Query[nodeHits]{Shards: shards})
-		cancel()
-		if err != nil {
-			return recallmeter.Answer{}, err
+		var searches sync.WaitGroup
+		for index, query := range queries {
+			if answer := &answers[index]; answer.Err == nil {
+				searches.Go(func() {
+					var best searchResult
+					if best, answer.Err = r.findBestHits(stepContext, r.newReadRoute(schema), query, int(query.TopK), fanout.Query[nodeHits]{Shards: shards}); answer.Err == nil {
+						answer.Hits, _ = mergeHits([]hitList{{hits: answer.Hits}, {hits: best.hits}}, int(query.TopK), int(query.GroupSize))
+					}
+				})
+			}
 		}
-		answer.Hits, _ = mergeHits([]hitList{{hits: answer.Hits}, {hits: best.hits}}, answer.HitLimit, int(query.GroupSize))
+		searches.Wait()
+		cancel()
 		rounds = rounds[roundCount:]
 		roundDuration := max(time.Since(startTime)/time.Duration(roundCount), time.Microsecond)
 		roundCount = min(max(int(recallStepDuration/roundDuration), 1), len(rounds))
 	}
-	return answer, nil
+	return answers
 }
 
 // ReadRandomRows returns the first rows of a scan, whose order is that of a hash.

@@ -35,11 +35,18 @@ func (r *recordedIndex) GetState() *metastore.CatalogState { return r.state }
 // FindHits takes the index of a query as its only component.
 func (r *recordedIndex) FindHits(_ context.Context, _ *metapb.Collection, query *querypb.SearchRequest) (recallmeter.Answer, error) {
 	target := float32(query.TargetRecall)
-	if query.Exact || query.TargetRecall > maxIndexedTargetRecall {
+	if query.TargetRecall > maxIndexedTargetRecall {
 		target = 1
 	}
 	hits := r.hitsByTarget[target][int(query.Vector[0])]
 	return recallmeter.Answer{Hits: hits, HitLimit: len(hits), IsExact: target == 1, Position: token.FromPositions(1, []uint64{1}).Encode()}, nil
+}
+
+func (r *recordedIndex) FindExactHits(_ context.Context, _ *metapb.Collection, queries []*querypb.SearchRequest) (answers []recallmeter.ExactAnswer) {
+	for _, query := range queries {
+		answers = append(answers, recallmeter.ExactAnswer{Hits: r.hitsByTarget[1][int(query.Vector[0])]})
+	}
+	return answers
 }
 
 // recordIndex searches at each effort level of target. A hit's key is its distance, so that a tie counts as found.

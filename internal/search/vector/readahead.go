@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/pagecache"
 )
 
 // prefetchStepSize is the most that Linux reads for one MADV_WILLNEED with its default readahead.
@@ -22,4 +24,13 @@ func PrefetchMapping(data []byte) {
 // PrefetchMappedVectors is PrefetchMapping for the rows [startRow, endRow).
 func (b *Block) PrefetchMappedVectors(startRow, endRow int) {
 	PrefetchMapping(b.getVectors(startRow, endRow))
+}
+
+// prefetchTile starts to read the vectors of the worker's tile, which are mapped.
+func (w *worker) prefetchTile() {
+	if w.preservesPageCache {
+		w.missingPages = pagecache.Prefetch(nil, w.block.getVectors(w.firstRow, w.end))
+	} else {
+		w.block.PrefetchMappedVectors(w.firstRow, w.end)
+	}
 }

@@ -35,9 +35,11 @@ func (unsharedCore) Release() {}
 
 // Scanner searches sources by brute force.
 type Scanner struct {
-	workerCount   int
-	acquireCore   func(context.Context) (Core, error)
-	skippedStages stageSet
+	// PreservesPageCache makes a search evict the vectors that it has had to read from the disk, so that they displace no other pages.
+	PreservesPageCache bool
+	workerCount        int
+	acquireCore        func(context.Context) (Core, error)
+	skippedStages      stageSet
 }
 
 // NewScanner returns a scanner whose searches use workerCount goroutines each.
@@ -60,8 +62,9 @@ type scan struct {
 	collectors    []collector
 	queryVectors  []float32
 	// quads[i] holds the queries of collectors[i*quadSize:].
-	quads         []queryQuad
-	skippedStages stageSet
+	quads              []queryQuad
+	skippedStages      stageSet
+	preservesPageCache bool
 
 	_                cpu.CacheLinePad
 	startedTileCount atomic.Int64
@@ -97,6 +100,7 @@ func (s *Scanner) runScan(ctx context.Context, space Space, queries []Query, sou
 		space: space, centers: space.Centers.getCenters(), candidateCost: space.getCandidateCost(len(queries)),
 		sources: sources, tiles: splitSources(sources, space.getTileRowCount()),
 		collectors: make([]collector, len(queries)), queryVectors: make([]float32, 0, len(queries)*space.Dimension), skippedStages: skippedStages,
+		preservesPageCache: s.PreservesPageCache,
 	}
 	for index, query := range queries {
 		shared.collectors[index].initialize(query, sources)

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/pagecache"
 )
 
 // worker scans tiles for all queries of a scan. A row passes up to four stages, each more precise and more
@@ -38,6 +40,8 @@ type worker struct {
 	tilePanels []panelLine
 	// needsReadahead is set until scanCodes first reads a mapped tile without codes.
 	needsReadahead bool
+	// missingPages holds the pages of the tile that are to be evicted again.
+	missingPages [][]byte
 }
 
 // kernelOperands has no pointers, so that it has no allocation header and is aligned to a cache line.
@@ -136,6 +140,8 @@ func (w *worker) scanTile(tileIndex int) {
 	w.scanSketches()
 	w.scanCodes()
 	w.rescoreCandidates()
+	pagecache.Evict(w.missingPages)
+	w.missingPages = nil
 }
 
 // getCandidateCost returns the number of rows whose codes cost a query as much as one candidate. A candidate has
@@ -209,7 +215,7 @@ func (w *worker) scanCodes() {
 	}
 	if w.needsReadahead {
 		w.needsReadahead = false
-		w.block.PrefetchMappedVectors(w.firstRow, w.end)
+		w.prefetchTile()
 	}
 	quad, state, elementCount := w.getCodeQuad(), &w.codeStates[queries[0]/quadSize], w.getElementCount()
 	w.terms, w.codeQueries = quad.terms, queries[:0]
