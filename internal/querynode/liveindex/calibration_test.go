@@ -11,8 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // runLeaderTest calls test with a fake clock.
@@ -76,7 +79,12 @@ func TestCalibrationOfThePreviousReleaseStaysUntilTheUpgradeHasEnded(t *testing.
 }
 
 func TestSampledQueriesRaiseTheThresholdOnlyWhileTheyMissTheTarget(t *testing.T) {
-	generator, base := trainBase(t)
+	generator, trainer := synthetic.New(1, 32), ivf.NewTrainer(vector.Space{Dimension: 32, Metric: vector.L2}, 300, 1)
+	for batch := range uint64(8) {
+		addTrainingRows(func(values []float32, index uint64) { generator.FillRow(values, batch*fixtureKeyCount+index) }, 32, trainer.AddRow)
+	}
+	base, err := trainer.Train(t.Context(), 1)
+	require.NoError(t, err)
 	runLeaderTest(t, func(t *testing.T) {
 		f := startListFixture(t, base, 1<<30)
 		f.overwriteRows(generator.FillRow)
@@ -99,7 +107,7 @@ func TestSampledQueriesRaiseTheThresholdOnlyWhileTheyMissTheTarget(t *testing.T)
 			}
 			return getCalibration(f.waitForMeasurements(), 1).ThresholdOffset - rowOffset
 		}
-		require.Positive(t, measureIncrease(-4))
+		require.Positive(t, measureIncrease(-2.5))
 		require.Zero(t, measureIncrease(1))
 	})
 }
