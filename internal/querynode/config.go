@@ -28,8 +28,8 @@ type Config struct {
 	// ScrubRate is in bytes per second.
 	ScrubRate     node.ByteSize
 	ScrubInterval time.Duration
-	// SealSource selects where a new seal's bytes come from. Re-encoding growing rows halves the bytes that
-	// the node receives and takes about 40% less CPU than an S3 download, but about 25% more than a copy
+	// SealSource selects where the bytes of a new seal or merge come from. Re-encoding the node's own rows saves most of
+	// the bytes that it receives and takes about 40% less CPU than an S3 download, but about 25% more than a copy
 	// from a local directory. "auto" therefore re-encodes except with a file:// store; choose "reencode"
 	// if that directory is on a network file system. See journal/seal-source.md.
 	SealSource string
@@ -52,7 +52,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.GrowingMemoryLimit, "growing-memory-limit",
 		"memory for growing rows, beyond which they are spilled to disk; capped at a quarter of --memory-limit")
 	flags.StringVar(&c.SealSource, "seal-source", c.SealSource,
-		"source of new seals: download, reencode (from growing rows, verified by checksum), or auto (reencode unless the store is file://)")
+		"source of new seals and merges: download, reencode (from the node's own rows, verified by checksum), or auto (reencode unless the store is file://)")
 	flags.BoolVar(&c.MapLocalObjects, "map-local-objects", c.MapLocalObjects,
 		"map large segments in place, without a cache copy, if the object store is a directory on the same local file system")
 	flags.Var(&c.ScrubRate, "scrub-rate", "bytes per second at which mapped files are verified in the background")
@@ -85,7 +85,7 @@ func (c *Config) validate() error {
 	return nil
 }
 
-func (c *Config) shouldReencodeSeals() bool {
+func (c *Config) shouldReencodeSegments() bool {
 	return c.SealSource == sealSourceReencode || c.SealSource == sealSourceAuto && !c.isDirectoryStore()
 }
 

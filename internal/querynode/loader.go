@@ -247,30 +247,44 @@ func (l *shardLoader) RetainSegments(m manifest.Manifest) {
 }
 
 func (l *shardLoader) LoadSegment(ctx context.Context, entry manifest.Segment) (*replica.Segment, error) {
-	if l.reencodesSeals {
-		if loaded := l.reencodeSeal(ctx, entry); loaded != nil {
-			l.metrics.reencodedSeals.Inc()
+	if l.reencodesSegments {
+		loaded, err := l.reencodeSegment(ctx, entry)
+		if loaded != nil {
 			return loaded, nil
+		} else if err != nil && ctx.Err() == nil {
+			l.logger.Info("cannot re-encode a segment; downloading it", "segment", entry.GetName(), "error", err)
 		}
 	}
 	return l.cache.LoadSegment(ctx, l.shard.id, l.getSpace(), entry)
 }
 
-// reencodeSeal returns nil if the growing rows do not cover entry, or do not reproduce its checksum.
-func (l *shardLoader) reencodeSeal(ctx context.Context, entry manifest.Segment) *replica.Segment {
+// reencodeSegment builds a new seal or merge from the replica's own rows. It returns nil without an error if the replica lacks some.
+func (l *shardLoader) reencodeSegment(ctx context.Context, entry manifest.Segment) (*replica.Segment, error) {
+	var isCovered bool
+	// A reload asks for installed segments, whose files must be mapped again and not replaced.
+	l.AccessReplica(func(r *replica.Replica) {
+		isCovered = entry.End <= r.Applied() && !r.Manifest().Contains(entry.SegmentID)
+	})
+	if !isCovered {
+		return nil, nil
+	}
+	// No view is held during this read, because a storage stall would keep its growing rows from being spilled.
+	isStored, err := l.cache.ReadPositions(ctx, l.shard.id, l.getSpace(), entry)
+	if err != nil {
+		return nil, err
+	}
 	view, isAttached := l.shard.acquireReplicaView()
 	if !isAttached {
-		return nil
+		return nil, nil
 	}
 	defer view.Release()
-	if !view.CanWriteSeal(entry) {
-		return nil
+	loaded, err := l.cache.ReencodeSegment(ctx, l.shard.id, l.getSpace(), entry, view, isStored, l.getFeatureVersion())
+	if err == nil && entry.IsSeal() {
+		l.metrics.reencodedSeals.Inc()
+	} else if err == nil {
+		l.metrics.reencodedMerges.Inc()
 	}
-	loaded, err := l.cache.ReencodeSeal(ctx, l.shard.id, l.getSpace(), entry, view, l.getFeatureVersion())
-	if err != nil && ctx.Err() == nil {
-		l.logger.Info("cannot re-encode a seal; downloading it", "segment", entry.GetName(), "error", err)
-	}
-	return loaded
+	return loaded, err
 }
 
 // unloadShard releases the shard's memory. Its cache files remain for the next start.

@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -99,12 +100,42 @@ func TestReencodedSealsNeedNoDownload(t *testing.T) {
 	f.waitUntil("the node tries to download the seal", func() bool {
 		return strings.Contains(f.getShardStatus(1).LoadError, faults.ErrInjected.Error())
 	})
+	require.EqualValues(t, 1, testutil.ToFloat64(f.node.metrics.reencodedSeals))
+}
 
-	f.faults.SetRules()
+func TestMergesAreRepeatedFromCachedInputs(t *testing.T) {
+	f := newFixture(t)
+	f.config.SealSource = sealSourceReencode
+	f.startNode()
+	const mergeCount = 5
+	for round := range mergeCount {
+		for index := range 50 {
+			f.insertRow(makeKey(0, (7*round+index)%60), float32(round))
+		}
+		f.deleteRow(makeKey(0, round))
+		f.requireCurrentRows()
+		// The node may skip the seal's manifest, and then merges growing rows.
+		f.sealShard(0)
+		f.compactShard(0)
+		f.waitForHandoff(0)
+		f.requireCurrentRows()
+	}
+	require.EqualValues(t, mergeCount, testutil.ToFloat64(f.node.metrics.reencodedMerges))
+	require.Len(t, f.listCacheFiles(), 1)
+
+	// A corrupt vector of an input makes the checksum differ, so the node downloads the output.
+	cached, err := os.OpenFile(f.listCacheFiles()[0], os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer cached.Close()
+	data, err := io.ReadAll(cached)
+	require.NoError(t, err)
+	log := f.log.shards[0]
+	_, err = cached.WriteAt([]byte{0x55}, int64(bytes.Index(data, log.GetRow(log.Head()-1).Vector)))
+	require.NoError(t, err)
 	f.compactShard(0)
 	f.waitForHandoff(0)
 	f.requireCurrentRows()
-	require.EqualValues(t, 1, testutil.ToFloat64(f.node.metrics.reencodedSeals))
+	require.EqualValues(t, mergeCount, testutil.ToFloat64(f.node.metrics.reencodedMerges))
 }
 
 func TestRestartReusesOnlyIntactCacheFiles(t *testing.T) {

@@ -11,7 +11,8 @@ type metrics struct {
 	handoffs, rebuilds, loadFailures         prometheus.Counter
 	refusedReads, incompleteHeadRounds       prometheus.Counter
 	spillFailures, pauses, discardedReplicas prometheus.Counter
-	spillWrittenBytes, reencodedSeals        prometheus.Counter
+	spillWrittenBytes                        prometheus.Counter
+	reencodedSeals, reencodedMerges          prometheus.Counter
 	scrubs, corruptFiles, divergedShards     prometheus.Counter
 	fullPasses                               prometheus.Counter
 	batchSizes, viewWaits                    prometheus.Histogram
@@ -28,6 +29,7 @@ func newMetrics(factory promauto.Factory) *metrics {
 		refusedReads:         newCounter("refused_reads_total", "Reads refused because of a limit."),
 		incompleteHeadRounds: newCounter("incomplete_head_rounds_total", "Calls for heads that a log node did not answer for every shard."),
 		spillWrittenBytes:    newCounter("spill_written_bytes_total", "Bytes of growing chunks written to disk."),
+		reencodedMerges:      newCounter("reencoded_merges_total", "Outputs of compactions rebuilt from their cached inputs instead of being downloaded."),
 		reencodedSeals:       newCounter("reencoded_seals_total", "Seals rebuilt from growing rows instead of being downloaded."),
 		spillFailures:        newCounter("spill_failures_total", "Failed attempts to write growing chunks to disk."),
 		pauses:               newCounter("pauses_total", "Times that a shard stopped reading its log because of a memory limit."),

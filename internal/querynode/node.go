@@ -126,8 +126,8 @@ type dependencies struct {
 	// rebuildSlots bounds the key indexes that are being built, which the memory budget does not yet count.
 	rebuildSlots *semaphore.Weighted
 	// reloadSlots bounds the shards that load their segments again to add or remove the exact search's codes.
-	reloadSlots    *semaphore.Weighted
-	reencodesSeals bool
+	reloadSlots       *semaphore.Weighted
+	reencodesSegments bool
 }
 
 const (
@@ -176,7 +176,7 @@ type queryNode struct {
 
 func newQueryNode(name string, config Config, factory promauto.Factory, shared *dependencies) *queryNode {
 	shared.metrics, shared.rebuildSlots = newMetrics(factory), semaphore.NewWeighted(maxConcurrentRebuilds)
-	shared.reloadSlots, shared.reencodesSeals = semaphore.NewWeighted(maxConcurrentReloads), config.shouldReencodeSeals()
+	shared.reloadSlots, shared.reencodesSegments = semaphore.NewWeighted(maxConcurrentReloads), config.shouldReencodeSegments()
 	n := &queryNode{dependencies: shared, name: name, config: config, uptime: clock.NewUptime(shared.readClocks)}
 	// Some processors stay free, so that reads do not delay the consumption of the log.
 	n.cores = scheduler.New(processors.GetComputeWorkerCount())

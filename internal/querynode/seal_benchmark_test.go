@@ -57,7 +57,7 @@ func measureSealLoad(b *testing.B, dimension int, source string) {
 	for b.Loop() {
 		var loaded *replica.Segment
 		if source == "growing" {
-			loaded, err = cache.ReencodeSeal(b.Context(), log.ShardID, config.Space, entry, view, log.FeatureVersion)
+			loaded, err = cache.ReencodeSegment(b.Context(), log.ShardID, config.Space, entry, view, func(uint64) bool { return true }, log.FeatureVersion)
 		} else {
 			loaded, err = cache.LoadSegment(b.Context(), log.ShardID, config.Space, entry)
 		}

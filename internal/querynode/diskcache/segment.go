@@ -1,7 +1,6 @@
 package diskcache
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -15,7 +14,6 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -50,19 +48,6 @@ func (c *Cache) LoadSegment(ctx context.Context, shardID shard.ID, space vector.
 		return nil, fmt.Errorf("load segment %s: %w", entry.GetObjectKey(shardID), err)
 	}
 	return loaded, nil
-}
-
-// ReencodeSeal is LoadSegment with the growing rows of view as the source, and without any fallback.
-// It requires view.CanWriteSeal(entry), and fails unless the result has the checksum of entry.
-func (c *Cache) ReencodeSeal(ctx context.Context, shardID shard.ID, space vector.Space, entry manifest.Segment, view replica.View, version feature.Version) (*replica.Segment, error) {
-	if err := c.loadSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer c.loadSlots.Release(1)
-	return c.newSegmentLoad(shardID, space, entry).createAndMapFile(ctx, func(output io.Writer) error {
-		buffered := bufio.NewWriter(output)
-		return errors.Join(view.WriteSeal(buffered, shardID, entry, version), buffered.Flush())
-	})
 }
 
 func (c *Cache) isLocalError(err error) bool {

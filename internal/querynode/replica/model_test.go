@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
@@ -170,9 +172,14 @@ func (m *model) checkReplica(t require.TestingT) {
 		require.Equal(t, livePositions[string(formatKey(index))], m.replica.FindPosition(formatKey(index)))
 	}
 	for _, entry := range m.getLatestManifest().Segments {
-		if view.CanWriteSeal(entry) {
+		if entry.End <= view.Applied() {
+			file, err := segment.Decode(m.objects[entry.SegmentID])
+			require.NoError(t, err)
+			isStored := func(position uint64) bool {
+				return slices.ContainsFunc(file.Batches, func(batch segment.Batch) bool { return slices.Contains(batch.Positions, position) })
+			}
 			var encoded bytes.Buffer
-			require.NoError(t, view.WriteSeal(&encoded, m.log.ShardID, entry, m.log.FeatureVersion))
+			require.NoError(t, view.WriteSegment(&encoded, m.log.ShardID, entry, isStored, m.log.FeatureVersion))
 			require.Equal(t, m.objects[entry.SegmentID], encoded.Bytes())
 		}
 	}

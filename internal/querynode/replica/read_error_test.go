@@ -99,7 +99,7 @@ func TestChangeOfAReplicaReportsAReadError(t *testing.T) {
 		"seal of spilled rows": func(m *mappedReplica) {
 			m.spillToUnreadableFile()
 			entry := manifest.Segment{SegmentID: manifest.SegmentID{End: m.log.Head()}}
-			require.ErrorIs(t, m.AcquireView().WriteSeal(io.Discard, m.log.ShardID, entry, feature.Latest), replica.ErrCorrupt)
+			require.ErrorIs(t, m.AcquireView().WriteSegment(io.Discard, m.log.ShardID, entry, func(uint64) bool { return true }, feature.Latest), replica.ErrCorrupt)
 		},
 	} {
 		m := newMappedReplica(t)
