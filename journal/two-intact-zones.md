@@ -54,7 +54,7 @@ The meta nodes had no simulation. The new one runs the real records, leases, wit
 
 At seed 7,444 its first version lost a change without any lease, by rules that 362a797c has too. A disk returned to a copy from just before a record, which no announced counter revealed. It committed with the absent peer, and then returned to the abandoned copy with the record.
 A record now counts only once a majority has stored a later counter. A readmission also raises the counter by 2^20 instead of 1, past the unannounced increments of any other copy.
-200,000 schedules did not need that second rule, but a script does (`TestReadmissionRevealsAnAbandonedCopyWithTheRecord`). We removed a third rule, which kept some records from expiring, once a mutation showed that the first made it redundant. The final rules passed 300,000 schedules. The model has three members and no change of the membership.
+200,000 schedules did not need that second rule, but a script does (`TestReadmissionRevealsAnAbandonedCopyWithTheRecord`). We removed a third rule, which kept some records from expiring, because 300,000 schedules passed without it. [That was wrong](bugs/unconfirmed-absence-expires.md), and the rule is back. The model has three members and no change of the membership.
 
 ## One command, and one switch
 

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
@@ -68,8 +69,12 @@ func (s *memberState) beginAbsence(memberID uint64, endpoint string, now clock.B
 	lease, isLeased := s.AbsenceLeases[memberID]
 	if !isLeased {
 		lease = absenceLease{BootID: now.BootID, StartTime: now.Elapsed}
+		// A copy may hold the permanent record of an earlier absence. Only a witness of the counter reveals that copy, so the
+		// lease has no expiry before its confirmation.
+		if s.ReturnedPeers[memberID] != 0 {
+			lease.ExpiryTime = math.MaxInt64
+		}
 	}
-	// The confirmation then also reveals the copies with an earlier, permanent record.
 	s.SyncCounter = max(s.SyncCounter, s.ReturnedPeers[memberID]) + 1
 	lease.Endpoint, lease.UnconfirmedCounter = endpoint, s.SyncCounter
 	s.AbsenceLeases[memberID] = lease

@@ -342,6 +342,36 @@ func TestReadmissionRevealsAnAbandonedCopyWithTheRecord(t *testing.T) {
 	require.True(t, c.hasDetectedOld)
 }
 
+// The witness commits entries but stores no sync counter, as with a slow disk. The second absence therefore stays unconfirmed.
+func TestUnconfirmedAbsenceKeepsTheWitnessOfAPermanentRecord(t *testing.T) {
+	c := newSimulatedCluster(1, nil)
+	c.IsHealed = true
+	member, absent, witness := c.members[0], c.members[1], c.members[2]
+	c.stopMember(absent, false, false)
+	c.monitorPeer(member, absent)
+	c.monitorPeer(member, absent)
+	require.Contains(t, member.state.AbsentPeers, absent.id)
+	copyWithRecord := member.simulatedDisk
+
+	c.launchMember(absent)
+	c.tryStart(absent)
+	c.isolateMember(absent)
+	c.updateState(member, func(state *memberState) { state.beginAbsence(absent.id, absent.endpoint, c.readBootTime(member)) })
+	c.isolateMember(witness)
+	c.AdvanceClock(absenceLeaseDuration)
+	c.monitorPeer(member, absent)
+	c.monitorPeer(absent, member)
+	c.commitEntry(member, absent)
+
+	c.isolateMember(absent)
+	c.stopMember(member, false, false)
+	member.simulatedDisk = copyWithRecord
+	c.launchMember(member)
+	c.tryStart(member)
+	require.True(t, member.isVoting)
+	require.Equal(t, c.acknowledgedTerms, member.entries, "the old copy votes without an acknowledged entry")
+}
+
 const leaseFile = "metanode/membership/absence_lease.go"
 
 var mutations = []harness.Mutation{
