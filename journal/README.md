@@ -163,6 +163,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [query-node-seams](query-node-seams.md) | Interfaces for a second index, and one planner | Current |
 | [search-profile](search-profile.md) | Profiles and the slow-call log | Current |
 | [aliases](aliases.md) | Aliases and scoped keys | Current; switching superseded by [catalog-transactions](catalog-transactions.md) |
+| [gateway-retirement](gateway-retirement.md) | Retiring a gateway without proof of its exit | Current |
 | [catalog-transactions](catalog-transactions.md) | Transactions, expiry and fences for catalog changes | Current |
 | [bulk-transfer](bulk-transfer.md) | Ordered parallel import, and export | Current |
 | [import-row-checkpoint](import-row-checkpoint.md) | A repeated import skips rows by checksum; one fence instead of two | Current |

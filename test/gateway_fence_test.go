@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"os/exec"
 	"slices"
 	"testing"
@@ -62,6 +63,13 @@ func TestAliasSwitchWaitsForDrainedNodesThatMayStillRun(t *testing.T) {
 
 func TestDropKeepsTheNameWhileADrainedGatewayMayStillRun(t *testing.T) {
 	t.Parallel()
+	for _, isRecordDeleted := range []bool{false, true} {
+		t.Run(fmt.Sprint(isRecordDeleted), func(t *testing.T) { checkDropKeepsTheName(t, isRecordDeleted) })
+	}
+}
+
+func checkDropKeepsTheName(t *testing.T, isRecordDeleted bool) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
 	operator := cluster.NewClient(client.Config{Addresses: []string{cluster.SelectNodes("gateway-0")[0].GRPCAddress}})
 	cluster.CreateCollection(client.Collection{ShardCount: 1})
@@ -69,6 +77,10 @@ func TestDropKeepsTheNameWhileADrainedGatewayMayStillRun(t *testing.T) {
 	// Without a flush node, nothing closes the logs of the dropped collection.
 	cluster.KillNodes("flush")
 	drainWithoutLease(t, cluster, "gateway-1")
+	if isRecordDeleted {
+		_, catalog := cluster.OpenMetadata()
+		waitForGatewayCount(t, catalog, 1)
+	}
 	require.NoError(t, operator.DropCollection(t.Context(), "test"))
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()

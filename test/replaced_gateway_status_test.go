@@ -19,7 +19,7 @@ import (
 )
 
 // startReplacement returns once a process with the name of a node, on another host and in directory, is registered.
-func startReplacement(t *testing.T, cluster *harness.Cluster, name, directory string) {
+func startReplacement(t *testing.T, cluster *harness.Cluster, name, directory string) *os.Process {
 	replaced := cluster.SelectNodes(name)[0]
 	flags := []string{"--data-dir", directory, "--listen-address", "127.0.0.2:0", "--admin-address", "127.0.0.2:0"}
 	if replaced.GRPCAddress != "" {
@@ -30,6 +30,7 @@ func startReplacement(t *testing.T, cluster *harness.Cluster, name, directory st
 	t.Cleanup(func() { _ = replacement.Wait() }) // Reports the kill.
 	_, catalog := cluster.OpenMetadata()
 	harness.WaitUntil(t, "the replacement of "+name+" is registered", func() bool { return catalog.GetState().Nodes[name].Address != replaced.Address })
+	return replacement.Process
 }
 
 // findProblemSeverity returns "" if no problem names the node.
@@ -44,20 +45,22 @@ func findProblemSeverity(t *testing.T, gateway *client.Client, name string) stri
 	return ""
 }
 
-// The record of a replaced gateway blocks a restore into an empty collection until an operator declares it stopped.
+// While a log node with replicas is down, the record of a replaced gateway blocks a restore into an empty collection until an
+// operator declares it stopped.
 func TestReplacedGatewayIsAProblem(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
 	operator := cluster.NewClient(client.Config{Addresses: cluster.GetGRPCAddresses()[:1]})
 	_, catalog := cluster.OpenMetadata()
-	cluster.KillNodes("gateway-1")
+	cluster.CreateCollection(client.Collection{ShardCount: 1})
+	cluster.KillNodes("gateway-1", "log-0")
 	startReplacement(t, cluster, "gateway-1", t.TempDir())
 	harness.WaitUntil(t, "the predecessor is listed", func() bool { return len(catalog.GetState().ListNodeNames(metapb.RoleGateway)) == 3 })
 	replacedName := catalog.GetState().ListNodeNames(metapb.RoleGateway)[2]
 	require.Contains(t, replacedName, "gateway-1~")
 
 	harness.WaitUntil(t, "it is a warning", func() bool { return findProblemSeverity(t, operator, replacedName) == "warning" })
-	cluster.KillNodes("log-0", "log-1")
+	cluster.KillNodes("log-1")
 	harness.WaitUntil(t, "it is critical", func() bool { return findProblemSeverity(t, operator, replacedName) == "critical" })
 	runOnFirstGateway(t, cluster, "drain", replacedName, "--stopped")
 	require.Empty(t, findProblemSeverity(t, operator, replacedName))
@@ -68,8 +71,8 @@ func TestAliasSwitchNeedsNoOperatorAfterMachinesAreReplaced(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
 	operator := cluster.NewClient(client.Config{Addresses: cluster.GetGRPCAddresses()[:1]})
 	_, catalog := cluster.OpenMetadata()
+	// A gateway that is neither replaced nor drained is never retired.
 	cluster.KillNodes("gateway-1")
-	startReplacement(t, cluster, "gateway-1", t.TempDir())
 	for _, name := range []string{"log-0", "log-1"} {
 		cluster.KillNodes(name)
 		startReplacement(t, cluster, name, t.TempDir())

@@ -118,6 +118,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 			return searchStreams.WrapConnection(connection), err
 		},
 	}
+	cluster.Collections.IsRetired = runtime.Catalog.IsGatewayRetired
 	reader := fanout.NewReader(cluster, goroutinepool.New(ctx), time.Now().Add(fanout.MaxStaleness))
 	api := service.New(cluster, reader, runtime.Metrics, int64(maxInFlightBytes))
 	api.EnableSlowCallLog(config.SlowCallThreshold)

@@ -29,7 +29,11 @@ func (s *logServer) Append(call logpb.Log_AppendServer) error {
 	wakeup := wait.NewSignal()
 	stream, tasks := group.NewAppendStream(s.node.host, wakeup), newDispatcher(s.node.scheduler, (*group.AppendTask).Run)
 	addTask := func(task group.AppendTask) { tasks.add(task.GetWorker(), task, task.GetSize()) }
+	var sender gatewayProcess
 	handle := func(request *logpb.AppendRequest) error {
+		if err := sender.admitRequest(s.node.runtime.Catalog.GetState(), request); err != nil {
+			return err
+		}
 		if err := stream.RouteRequest(request, addTask); err != nil {
 			return err
 		}
@@ -40,10 +44,15 @@ func (s *logServer) Append(call logpb.Log_AppendServer) error {
 		return tasks.flush(call.Context())
 	}
 	return serveStream(s.node, call.Recv, handle, wakeup, func() error {
-		if response := stream.TakeResponse(); response != nil {
-			return call.Send(response)
+		response := stream.TakeResponse()
+		if response == nil {
+			return nil
 		}
-		return nil
+		// This follows TakeResponse, so every acknowledged write was committed before this node confirmed a retirement.
+		if err := sender.checkAdmitted(s.node.runtime.Catalog.GetState()); err != nil {
+			return err
+		}
+		return call.Send(response)
 	})
 }
 

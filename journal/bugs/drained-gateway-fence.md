@@ -21,3 +21,5 @@ And a gateway served before its first registration was stored, when no fence kne
 `TestGatewayServesOnlyOnceChangesOfTheCatalogFenceIt` failed before the fix.
 
 **Cost.** Until `--stopped`, a killed gateway slows or blocks those changes after its drain as it does before. Each exit of a node makes one more etcd write.
+
+[Retirement](../gateway-retirement.md) has since made `--stopped` unnecessary while the log nodes run.

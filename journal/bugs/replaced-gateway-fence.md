@@ -11,3 +11,5 @@ or the same IP address and port. Refusing the second process would have kept a l
 **Test.** `TestReplacementOfAGatewayDoesNotConfirmFencesForIt` failed before the fix.
 
 **Cost.** That of [an unreachable gateway](drained-gateway-fence.md), until `veclog drain NAME~ID --stopped`. This fix missed [three other replacements](replaced-node-fence.md), and [failed on a full volume](gateway-start-on-full-volume.md).
+
+[Retirement](../gateway-retirement.md) has since made `--stopped` unnecessary while the log nodes run.

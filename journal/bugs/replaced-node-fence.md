@@ -14,3 +14,5 @@ a log node that renewed its alias lease, or of the gateway itself, either from a
 **Second fix.** A log node that was replaced from a copy of its directory, or while it ran an earlier release, was still not kept. Its record equals that of a pod that got a new address, and counting each of those would block
 alias switches after a crash of all pods. They are now kept, and together count as one process: a copy beside a running original is an outdated disk, which the fault model allows for one node at a time.
 `TestRegistrationKeepsACopiedOrEarlierLogNode` and `TestReplacedLogNodeRenewsNoAliasLeaseAfterASwitch` failed before it.
+
+[Retirement](../gateway-retirement.md) has since made `--stopped` unnecessary while the log nodes run.

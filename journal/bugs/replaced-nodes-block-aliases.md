@@ -19,3 +19,5 @@ In one rolling upgrade each from d25c06e to new addresses, both gateways stayed 
 
 **Cost.** A gateway that is partitioned from the meta nodes while such a log record is deleted resolves no alias until it returns. A gateway that was killed, or that stopped without a quorum of meta nodes, still needs `--stopped` once it is replaced:
 nothing distinguishes it from one that serves in a partition. Two log nodes that are replaced with empty disks at once, beside such a gateway, block switches until then.
+
+[Retirement](../gateway-retirement.md) has since made `--stopped` unnecessary while the log nodes run.

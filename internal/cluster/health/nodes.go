@@ -237,10 +237,10 @@ func (d *diagnosis) addDrainImpacts() {
 	}
 }
 
-// addFenceImpacts reports the gateways that only the operator can declare stopped.
+// addFenceImpacts reports the gateways that the coordinator could not retire yet.
 func (d *diagnosis) addFenceImpacts() {
 	for _, name := range d.UnstoppedGateways {
-		findings := d.explainBy(nil, fmt.Sprintf("gateway %s may still run; once it has ended, run `veclog drain %[1]s --stopped`", name), name)
+		findings := d.explainBy(nil, fmt.Sprintf("gateway %s may still run until all log nodes have answered; if they cannot and it has ended, run `veclog drain %[1]s --stopped`", name), name)
 		aliasImpact := impact{description: "alias switches take 2 s longer"}
 		if d.AreAliasSwitchesBlocked {
 			aliasImpact = impact{severity: Critical, description: "alias switches fail, because two log nodes are absent too"}

@@ -143,6 +143,9 @@ func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendCl
 			sendTime := s.peer.getSendTime()
 			frame := encoder.encodeFrame(batch, firstWriteID)
 			frame.SendTime, frame.SendUptimeNs = sendTime, logClock.EstimateUptimeNs(time.Since(frameEpoch))
+			if getProcess := s.peer.client.getGatewayProcess; getProcess != nil {
+				frame.GatewayProcessId, frame.GatewayRevision = getProcess()
+			}
 			if err := stream.Send(frame); err != nil {
 				return err
 			}

@@ -51,6 +51,8 @@ type dependencies struct {
 	zone           string
 	faults         *faults.Injector
 	logger         *slog.Logger
+	// getGatewayProcess is nil, or metastore.Catalog.GetGatewayProcess.
+	getGatewayProcess func() (processID uint64, revision int64)
 	// followsClocks is set on a gateway, which dates writes by the clocks of the log nodes.
 	followsClocks bool
 }
@@ -96,7 +98,7 @@ type peer struct {
 func New(runtime *node.Runtime) *Client {
 	c := newClient(dependencies{
 		getCatalogState: runtime.Catalog.GetState, connect: runtime.Connect, zone: runtime.Zone, faults: runtime.Faults, logger: runtime.Logger,
-		followsClocks: runtime.Role == metapb.RoleGateway, addSideSockets: runtime.AddSideSockets,
+		followsClocks: runtime.Role == metapb.RoleGateway, addSideSockets: runtime.AddSideSockets, getGatewayProcess: runtime.Catalog.GetGatewayProcess,
 		connectThroughRelay: func(relayName, targetName string) (*grpc.ClientConn, error) {
 			return relay.Connect(runtime, relayName, targetName)
 		},

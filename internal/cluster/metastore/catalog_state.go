@@ -64,8 +64,14 @@ type CatalogState struct {
 	Restores            map[uint64]*metapb.Restore
 
 	keyCount int64
+	// gatewayProcesses holds the process IDs that log nodes admit.
+	gatewayProcesses map[uint64]bool
+	// retirementRevision is that of the last RetireGateway.
+	retirementRevision int64
 	// nameHolders holds the ID that each name is reserved for, also if that collection is soft-deleted or dropped.
 	nameHolders map[string]uint64
+	// nameRevisions holds the revision since which each name of nameHolders is reserved.
+	nameRevisions map[string]int64
 	// dropRevisions holds the revision of each tombstone.
 	dropRevisions map[uint64]int64
 	// snapshotRevisions holds the revision that created each of CollectionSnapshots.
@@ -136,7 +142,9 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		CollectionSnapshots: map[uint64]*metapb.CollectionSnapshot{},
 		Schedules:           map[uint64]*metapb.SnapshotSchedule{},
 		Restores:            map[uint64]*metapb.Restore{},
+		gatewayProcesses:    map[uint64]bool{},
 		nameHolders:         map[string]uint64{},
+		nameRevisions:       map[string]int64{},
 		dropRevisions:       map[uint64]int64{},
 		snapshotRevisions:   map[uint64]int64{},
 		keyCount:            int64(len(entries)),
@@ -174,7 +182,13 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 		return func(s *CatalogState) { s.expiryClock = time.Duration(nanoseconds) }, err
 	case nodePrefix:
 		node := &metapb.Node{}
-		return func(s *CatalogState) { s.Nodes[name] = node }, node.UnmarshalVT(value)
+		return func(s *CatalogState) {
+			if s.Nodes[name] = node; isAdmittedGateway(node) {
+				s.gatewayProcesses[node.ProcessId] = true
+			}
+		}, node.UnmarshalVT(value)
+	case retirementKey:
+		return func(s *CatalogState) { s.retirementRevision = revision }, nil
 	case livenessPrefix:
 		return func(s *CatalogState) { s.LiveNodes[name] = true }, nil
 	case drainPrefix:
@@ -184,7 +198,7 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 		return func(s *CatalogState) {
 			s.DiscoveryTimes[collection.Id] = discoveryTime
 			s.Collections[collection.Id], s.CollectionsRevision = collection, max(s.CollectionsRevision, revision)
-			s.nameHolders[name] = collection.Id
+			s.nameHolders[name], s.nameRevisions[name] = collection.Id, createRevision
 		}, collection.UnmarshalVT(value)
 	case aliasPrefix:
 		alias := &metapb.Alias{}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -25,6 +26,9 @@ const (
 
 // etcdConnection runs transactions and watches on whichever meta node answers. It knows no key but the cluster's.
 type etcdConnection struct {
+	// gatewayProcessID is the metapb.Node.ProcessId of the last registration that a gateway has attempted.
+	gatewayProcessID atomic.Uint64
+
 	logger    *slog.Logger
 	endpoints *endpointSelector
 	history   historyGuard

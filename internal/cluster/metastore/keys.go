@@ -30,6 +30,8 @@ const (
 	aliasAnnouncementPrefix = catalogPrefix + "alias-announcements/"
 	// aliasDeletionKey records the revision of the last deletion of an alias, of the last announcement, or of EndAliasLeases.
 	aliasDeletionKey = catalogPrefix + "alias-deletion"
+	// retirementKey records the revision of the last RetireGateway.
+	retirementKey = catalogPrefix + "gateway-retirement"
 	// recoveryKey is written with every change, because etcd cannot compare with a deletion.
 	recoveryKey = catalogPrefix + "recovery"
 

@@ -44,6 +44,9 @@ func (r *Registration) WaitUntilStored(ctx context.Context) error {
 func (r *Registration) buildRecord() *metapb.Node {
 	record := r.record.Load().CloneVT()
 	record.MetaEndpoints = r.etcd.endpoints.listEndpoints()
+	if record.Role == metapb.RoleGateway {
+		record.ProcessId = r.etcd.gatewayProcessID.Load()
+	}
 	return record
 }
 
@@ -74,7 +77,8 @@ func (r *Registration) updateRecord(update func(*metapb.Node)) {
 
 // RegisterNode returns at once. In the background it stores the node's record and keeps the node in
 // CatalogState.LiveNodes, with a new lease whenever one expires, until ctx ends or the Store is closed.
-// Either declares that the node serves no more requests. A log node does not take its name back from a later process.
+// Either declares that the node serves no more requests. A log node does not take its name back from a later process, nor a gateway
+// from one with a lease.
 func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) *Registration {
 	registration := &Registration{etcd: &s.etcd, replaced: make(chan error, 1)}
 	registration.record.Store(node)
@@ -106,6 +110,9 @@ func (c *etcdConnection) grantLease(ctx context.Context) (lease *clientv3.LeaseG
 
 // holdLease registers a node under one lease and renews it until it expires or ctx ends.
 func (r *Registration) holdLease(ctx context.Context) error {
+	if err := r.waitForGatewayName(ctx); err != nil {
+		return err
+	}
 	lease, err := r.etcd.grantLease(ctx)
 	if err != nil {
 		return err
@@ -119,7 +126,9 @@ func (r *Registration) holdLease(ctx context.Context) error {
 			return err
 		}
 		if current := r.buildRecord(); !current.EqualVT(stored) {
-			stored, err = current, r.putNode(ctx, current, lease.ID)
+			if err = r.waitForGatewayName(ctx); err == nil {
+				stored, err = current, r.putNode(ctx, current, lease.ID)
+			}
 		} else {
 			keyCheck.Do(func() { err = r.checkLivenessKey(ctx, stored.Name) })
 		}
@@ -128,15 +137,15 @@ func (r *Registration) holdLease(ctx context.Context) error {
 }
 
 func (r *Registration) putNode(ctx context.Context, node *metapb.Node, lease clientv3.LeaseID) error {
-	record, err := node.MarshalVT()
-	if err != nil {
-		return err
-	}
 	seen, err := r.etcd.history.getHistory()
 	if err != nil {
 		return err
 	}
 	takeover, err := r.planTakeover(ctx, node)
+	if err != nil {
+		return err
+	}
+	record, err := node.MarshalVT()
 	if err != nil {
 		return err
 	}
@@ -215,7 +224,7 @@ func (r *Registration) revokeLease(lease clientv3.LeaseID, hasStopped bool) {
 func (r *Registration) recordStopOnAnyEndpoint(selected *clientv3.Client, lease clientv3.LeaseID) (answered *clientv3.Client) {
 	timeout := leaseRevokeTimeout
 	if r.record.Load().Role == metapb.RoleGateway {
-		// Only an operator can declare a gateway stopped later, so this outlasts an election.
+		// Without the record, changes of the catalog wait for this gateway until it is replaced or drained, so this outlasts an election.
 		timeout = LeaseTTL
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)

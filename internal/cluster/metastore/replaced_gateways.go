@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -16,6 +17,9 @@ import (
 
 // AliasGrantorCount log nodes renew a gateway's alias lease. It is the quorum of a log group, so a gateway that can serve a collection has one.
 const AliasGrantorCount = 2
+
+// AliasLeaseDuration is how long a gateway resolves aliases from its catalog after it has begun a successful renewal.
+const AliasLeaseDuration = 2 * time.Second
 
 // formatReplacedName returns the name of a node's record after another process has taken its own name. No node can have it.
 func formatReplacedName(node *metapb.Node) string {
@@ -92,6 +96,7 @@ func (r *Registration) planTakeover(ctx context.Context, node *metapb.Node) (tak
 	if err != nil {
 		return takeover, err
 	}
+	r.chooseProcessID(node, previous)
 	takeover.conditions = append(takeover.conditions, requireNoWriteAfter(nodePrefix+node.Name, stored.Header.Revision))
 	takeover.deleteKey(nodePrefix + formatReplacedName(node))
 	if stored.Count > 0 && mayOutliveTakeover(previous, node) {

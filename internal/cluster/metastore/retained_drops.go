@@ -92,9 +92,11 @@ func (c *Catalog) SoftDeleteCollection(ctx context.Context, request DropRequest,
 
 // ReleaseName frees the name of a soft-deleted collection before its logs have ended. It requires that every gateway has seen the
 // collection soft-deleted: another would acknowledge, into that collection, writes meant for a new one.
+// It keeps a name that a retired gateway may know, because that can still read the collection until its logs end.
 func (r SnapshotStore) ReleaseName(ctx context.Context, schema *metapb.Collection) error {
 	return r.commitChange(ctx, func(next *change) error {
-		if next.readState.SoftDeleted[schema.Id] && next.readState.nameHolders[schema.Name] == schema.Id {
+		state := next.readState
+		if state.SoftDeleted[schema.Id] && state.nameHolders[schema.Name] == schema.Id && state.nameRevisions[schema.Name] > state.retirementRevision {
 			next.deleteKey(collectionPrefix + schema.Name)
 		}
 		return nil

@@ -24,7 +24,7 @@ func (r *Runtime) registerMetadataMetrics() {
 		func(health metastore.Health) bool { return health.RevisionRegressed })
 }
 
-// isDrainedGateway takes a gateway out of its load balancer. It keeps answering the clients that remain.
+// isDrainedGateway takes a gateway out of its load balancer. Unless it is retired, it keeps answering the clients that remain.
 func (r *Runtime) isDrainedGateway() bool {
-	return r.Role == metapb.RoleGateway && r.Catalog.GetState().Draining[r.Name]
+	return r.Role == metapb.RoleGateway && (r.Catalog.GetState().Draining[r.Name] || r.Catalog.IsGatewayRetired())
 }

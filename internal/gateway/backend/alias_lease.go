@@ -18,7 +18,7 @@ import (
 // and the leases have then expired. Unlike two majorities, those sets intersect whichever log nodes were added since the
 // gateway read its catalog (journal/catalog-transactions.md).
 const (
-	aliasLeaseDuration   = 2 * time.Second
+	aliasLeaseDuration   = metastore.AliasLeaseDuration
 	aliasRenewalInterval = aliasLeaseDuration / 4
 )
 

@@ -81,6 +81,8 @@ type CollectionCache struct {
 	// aliasLeaseStart is nil before the first lease.
 	aliasLeaseStart     atomic.Pointer[time.Time]
 	readAliasesRevision ReadAliasesRevision
+	// IsRetired is nil, or metastore.Catalog.IsGatewayRetired.
+	IsRetired func() bool
 }
 
 // NewCollectionCache returns an empty cache of the collections in catalog.
@@ -88,8 +90,18 @@ func NewCollectionCache(catalog Catalog, readAliasesRevision ReadAliasesRevision
 	return &CollectionCache{catalog: catalog, readAliasesRevision: readAliasesRevision}
 }
 
-// FindCached returns nil if the local catalog does not have name, or if that is an alias whose target may be outdated.
+// FindCached returns nil if the local catalog does not have name, if that is an alias whose target may be outdated, or if the gateway is retired.
 func (c *CollectionCache) FindCached(name string) *Collection {
+	// The check follows the lookup, which therefore has used no state after a retirement.
+	if cached := c.findInCatalog(name); !c.isRetired() {
+		return cached
+	}
+	return nil
+}
+
+func (c *CollectionCache) isRetired() bool { return c.IsRetired != nil && c.IsRetired() }
+
+func (c *CollectionCache) findInCatalog(name string) *Collection {
 	if schema := c.catalog.GetState().CollectionsByName[name]; schema != nil {
 		return c.GetState(schema)
 	}
@@ -165,6 +177,9 @@ func (c *CollectionCache) SyncCatalog(ctx context.Context) (*metastore.CatalogSt
 	state, err := c.catalog.Sync(ctx)
 	if err != nil {
 		return nil, apierror.New(codes.Unavailable, "the meta nodes are unavailable: %v", err)
+	}
+	if c.isRetired() {
+		return nil, apierror.New(codes.Unavailable, "this gateway was replaced or drained while it had no lease, and has not registered again; use another gateway")
 	}
 	return state, nil
 }

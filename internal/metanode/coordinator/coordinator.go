@@ -9,15 +9,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 )
 
 const (
@@ -34,6 +31,8 @@ type coordinator struct {
 	term *term
 	// absenceStates holds, for each drained log node, the first state that showed it absent. Only deleteDrainedNodes uses it.
 	absenceStates map[string]*metastore.CatalogState
+	// retirements also belongs to deleteDrainedNodes.
+	retirements map[string]*retirement
 }
 
 // term is a coordinator's state from its election until the next one.
@@ -53,7 +52,7 @@ type term struct {
 
 func newCoordinator(runtime *node.Runtime, config Config) *coordinator {
 	runtime.Registry.MustRegister(catalogCollector{runtime})
-	return &coordinator{runtime: runtime, config: config, absenceStates: map[string]*metastore.CatalogState{}, placementWrites: runtime.Metrics.NewCounter(prometheus.CounterOpts{
+	return &coordinator{runtime: runtime, config: config, absenceStates: map[string]*metastore.CatalogState{}, retirements: map[string]*retirement{}, placementWrites: runtime.Metrics.NewCounter(prometheus.CounterOpts{
 		Name: "veclog_coordinator_placement_writes_total", Help: "Placements that this node has stored.",
 	})}
 }
@@ -146,59 +145,4 @@ func (c *coordinator) updatePlacements(ctx context.Context, catalogState *metast
 		c.placementWrites.Inc()
 	}
 	return nil
-}
-
-// deleteDrainedNodes deletes the record of each drained node that has stopped.
-func (c *coordinator) deleteDrainedNodes(ctx context.Context, state *metastore.CatalogState) error {
-	if state.Coordinator != c.runtime.Name {
-		return nil
-	}
-	maps.DeleteFunc(c.absenceStates, func(name string, first *metastore.CatalogState) bool { return first.Nodes[name] != state.Nodes[name] })
-	for name := range state.Draining {
-		var err error
-		switch record := state.Nodes[name]; {
-		case record == nil || !state.IsDrainedAndAbsent(name):
-		// A gateway keeps its liveness lease for seconds after a partition, in which this node could renew its alias lease.
-		case record.Role == metapb.RoleLog && !record.HasStopped && (state.MayServeStaleCatalog(name) || !c.syncLiveGateways(ctx, state)):
-			err = c.deleteFormerGrantor(ctx, state, name)
-		case !state.MayServeStaleCatalog(name):
-			err = c.runtime.Meta.DeleteNode(ctx, state, name)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// deleteFormerGrantor takes a step towards deleting a drained log node that an unreachable gateway may still ask for its alias lease.
-// Only a catalog from before the node's absence makes a gateway ask it, and the other log nodes can deny all leases for those.
-func (c *coordinator) deleteFormerGrantor(ctx context.Context, state *metastore.CatalogState, name string) error {
-	if state.CanGrantAliasLease(state.LiveNodes) {
-		return nil
-	}
-	if c.absenceStates[name] == nil {
-		c.absenceStates[name] = state
-	}
-	absenceState := c.absenceStates[name]
-	if state.AliasesRevision < absenceState.Revision {
-		return c.runtime.Meta.EndAliasLeases(ctx, state)
-	}
-	deniesLease := callNodes(ctx, c.runtime, listLiveNodes(state, metapb.RoleLog), func(ctx context.Context, connection *grpc.ClientConn) (bool, error) {
-		response, err := nodepb.NewMonitorClient(connection).GetAliasesRevision(ctx, &nodepb.GetAliasesRevisionRequest{})
-		return response.GetRevision() >= absenceState.Revision, err
-	})
-	if state.CanGrantAliasLease(deniesLease) {
-		return nil
-	}
-	delete(c.absenceStates, name)
-	return c.runtime.Meta.DeleteNode(ctx, absenceState, name)
-}
-
-// syncLiveGateways reports whether each live gateway has read state or a later one.
-func (c *coordinator) syncLiveGateways(ctx context.Context, state *metastore.CatalogState) bool {
-	names := listLiveNodes(state, metapb.RoleGateway)
-	return len(names) == len(callNodes(ctx, c.runtime, names, func(ctx context.Context, connection *grpc.ClientConn) (*gatewaypb.SyncCatalogResponse, error) {
-		return gatewaypb.NewGatewayClient(connection).SyncCatalog(ctx, &gatewaypb.SyncCatalogRequest{})
-	}))
 }

@@ -359,9 +359,13 @@ type AppendRequest struct {
 	SendUptimeNs int64 `protobuf:"varint,5,opt,name=send_uptime_ns,json=sendUptimeNs,proto3" json:"send_uptime_ns,omitempty"`
 	// A lower bound of the node's ReadClock when the retry ages of the records were measured.
 	// The node ends the stream, without appending the records, if that was too long ago.
-	SendTime      *ClockReading `protobuf:"bytes,6,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SendTime *ClockReading `protobuf:"bytes,6,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The process_id of the gateway's record, and the revision of a catalog that has it, or 0 if the gateway's has not.
+	// The node ends the stream, and sends no further result, once a catalog of at least that revision lacks or retires the ID.
+	GatewayProcessId uint64 `protobuf:"fixed64,20,opt,name=gateway_process_id,json=gatewayProcessId,proto3" json:"gateway_process_id,omitempty"`
+	GatewayRevision  int64  `protobuf:"varint,21,opt,name=gateway_revision,json=gatewayRevision,proto3" json:"gateway_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -434,6 +438,20 @@ func (x *AppendRequest) GetSendTime() *ClockReading {
 		return x.SendTime
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetGatewayProcessId() uint64 {
+	if x != nil {
+		return x.GatewayProcessId
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetGatewayRevision() int64 {
+	if x != nil {
+		return x.GatewayRevision
+	}
+	return 0
 }
 
 type AppendResponse struct {
@@ -1298,14 +1316,16 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\x11in_sync_followers\x18\x04 \x03(\tR\x0finSyncFollowers\x12%\n" +
 	"\x0elate_followers\x18\x05 \x03(\tR\rlateFollowers\"P\n" +
 	"\x14WatchLeadersResponse\x128\n" +
-	"\vleaderships\x18\x01 \x03(\v2\x16.veclog.log.LeadershipR\vleaderships\"\xe9\x01\n" +
+	"\vleaderships\x18\x01 \x03(\v2\x16.veclog.log.LeadershipR\vleaderships\"\xc2\x02\n" +
 	"\rAppendRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12$\n" +
 	"\x0efirst_write_id\x18\x02 \x01(\x04R\ffirstWriteId\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x18\n" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12$\n" +
 	"\x0esend_uptime_ns\x18\x05 \x01(\x03R\fsendUptimeNs\x125\n" +
-	"\tsend_time\x18\x06 \x01(\v2\x18.veclog.log.ClockReadingR\bsendTime\"\xe9\x01\n" +
+	"\tsend_time\x18\x06 \x01(\v2\x18.veclog.log.ClockReadingR\bsendTime\x12,\n" +
+	"\x12gateway_process_id\x18\x14 \x01(\x06R\x10gatewayProcessId\x12)\n" +
+	"\x10gateway_revision\x18\x15 \x01(\x03R\x0fgatewayRevision\"\xe9\x01\n" +
 	"\x0eAppendResponse\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x125\n" +

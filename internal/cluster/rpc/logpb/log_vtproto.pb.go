@@ -132,6 +132,8 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.FirstWriteId = m.FirstWriteId
 	r.SendUptimeNs = m.SendUptimeNs
 	r.SendTime = m.SendTime.CloneVT()
+	r.GatewayProcessId = m.GatewayProcessId
+	r.GatewayRevision = m.GatewayRevision
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -671,6 +673,12 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 		return false
 	}
 	if !this.SendTime.EqualVT(that.SendTime) {
+		return false
+	}
+	if this.GatewayProcessId != that.GatewayProcessId {
+		return false
+	}
+	if this.GatewayRevision != that.GatewayRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1448,6 +1456,21 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GatewayRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayRevision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.GatewayProcessId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GatewayProcessId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.SendTime != nil {
 		size, err := m.SendTime.MarshalToSizedBufferVT(dAtA[:i])
@@ -2572,6 +2595,12 @@ func (m *AppendRequest) SizeVT() (n int) {
 		l = m.SendTime.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.GatewayProcessId != 0 {
+		n += 10
+	}
+	if m.GatewayRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GatewayRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3576,6 +3605,35 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayProcessId", wireType)
+			}
+			m.GatewayProcessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GatewayProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayRevision", wireType)
+			}
+			m.GatewayRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6820,6 +6878,35 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayProcessId", wireType)
+			}
+			m.GatewayProcessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GatewayProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayRevision", wireType)
+			}
+			m.GatewayRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

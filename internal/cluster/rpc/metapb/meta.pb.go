@@ -216,7 +216,11 @@ type Node struct {
 	// Identifies the node's data directory, which only one process can lock.
 	DirectoryId string `protobuf:"bytes,24,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	// A flush node's --purge-delay, within which query nodes erase their term files too. Zero means unknown.
-	PurgeDelayNs  int64 `protobuf:"varint,40,opt,name=purge_delay_ns,json=purgeDelayNs,proto3" json:"purge_delay_ns,omitempty"`
+	PurgeDelayNs int64 `protobuf:"varint,40,opt,name=purge_delay_ns,json=purgeDelayNs,proto3" json:"purge_delay_ns,omitempty"`
+	// A gateway states this in its appends. It is random, and zero before feature version 5.
+	ProcessId uint64 `protobuf:"fixed64,41,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The coordinator has revoked process_id, so log nodes refuse it.
+	IsRetired     bool `protobuf:"varint,42,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +379,20 @@ func (x *Node) GetPurgeDelayNs() int64 {
 		return x.PurgeDelayNs
 	}
 	return 0
+}
+
+func (x *Node) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *Node) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
+	}
+	return false
 }
 
 // Collection is an immutable schema.
@@ -1008,7 +1026,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"&internal/cluster/rpc/metapb/meta.proto\x12\vveclog.meta\"B\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
-	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\x96\x05\n" +
+	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xd4\x05\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1028,7 +1046,11 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x0emeta_endpoints\x18\x16 \x03(\tR\rmetaEndpoints\x12*\n" +
 	"\x11log_replica_count\x18\x17 \x01(\rR\x0flogReplicaCount\x12!\n" +
 	"\fdirectory_id\x18\x18 \x01(\tR\vdirectoryId\x12$\n" +
-	"\x0epurge_delay_ns\x18( \x01(\x03R\fpurgeDelayNs\"\xd7\x03\n" +
+	"\x0epurge_delay_ns\x18( \x01(\x03R\fpurgeDelayNs\x12\x1d\n" +
+	"\n" +
+	"process_id\x18) \x01(\x06R\tprocessId\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18* \x01(\bR\tisRetired\"\xd7\x03\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
