@@ -132,5 +132,12 @@ Each change's gain is read from the functions that it touches, in single profile
 | `GOMAXPROCS=1` | 18-27% less, which is the cost of waking threads. One large insert would then delay every search |
 | Compiling a filter only on query nodes | Not built. It saves 20-30 µs on average, but the gateway's compilation is what keeps an invalid or very large filter from reaching every node |
 
-A query node's 300 µs are flat: the Go scheduler takes 56, system calls 47, the 256 views 45, allocation 39 and the verification of hits 22. Halving either process needs fewer hops or system calls: a public stream for searches,
-as writes have, or plain TCP between the nodes.
+A query node's 300 µs are flat: the Go scheduler takes 56, system calls 47, the 256 views 45, allocation 39 and the verification of hits 22. Halving either process needs fewer hops or system calls, such as a public stream for searches.
+
+**Side sockets.** The search stream then moved to the side sockets of the log, which bypass gRPC's reader and writer goroutines. This is that change alone, with 12 calls a search, at a load average near 85.
+Its effect on query nodes was within the noise.
+
+| Load | Gateway over gRPC, µs a search | Over side sockets |
+|---|---|---|
+| 150/s | 2,428, 2,568, 2,140 | 2,043, 2,122, 1,814 |
+| 16 callers | 1,039, 1,376, 977 | 886, 1,197, 897 |

@@ -102,7 +102,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	log := logclient.New(runtime)
 	defer log.Close()
 	maxInFlightBytes := cmp.Or(config.MaxInFlightBytes, min(runtime.MemoryLimit/inFlightMemoryDivisor, defaultMaxInFlightBytes))
-	var searchStreams searchstream.Pool
+	searchStreams := searchstream.Pool{AddSideSockets: runtime.AddSideSockets}
 	cluster := &backend.Cluster{
 		NodeName: runtime.Name, Catalog: runtime.Catalog, Store: runtime.Meta, Log: log, Clocks: log.GetClocks(), Logger: runtime.Logger,
 		Collections: backend.NewCollectionCache(runtime.Catalog, backend.NewAliasesRevisionReader(log.GetConnection)), Metrics: backend.NewMetrics(runtime.Registry, runtime.Catalog),
@@ -115,7 +115,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		},
 		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			connection, err := runtime.Connect(nodeName)
-			return searchStreams.WrapConnection(connection), err
+			return searchStreams.WrapConnection(nodeName, connection), err
 		},
 	}
 	cluster.Collections.IsRetired = runtime.Catalog.IsGatewayRetired

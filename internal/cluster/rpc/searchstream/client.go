@@ -30,6 +30,9 @@ const (
 
 // Pool holds a stream for each connection with searches. The zero value is ready for use.
 type Pool struct {
+	// AddSideSockets may be nil. It returns the connection on which a stream is opened.
+	AddSideSockets func(nodeName string, connection *grpc.ClientConn) grpc.ClientConnInterface
+
 	mutex   sync.Mutex
 	streams map[*grpc.ClientConn]*clientStream
 }
@@ -41,14 +44,15 @@ type Starter interface {
 	StartSearch(request *querypb.SearchRequest, deadline time.Time, onEnd func(*querypb.SearchResponse, error)) (cancel func())
 }
 
-// WrapConnection returns a connection that is also a Starter.
-func (p *Pool) WrapConnection(connection *grpc.ClientConn) grpc.ClientConnInterface {
-	return streamingConnection{connection, p}
+// WrapConnection takes the connection to the node named nodeName, and returns one that is also a Starter.
+func (p *Pool) WrapConnection(nodeName string, connection *grpc.ClientConn) grpc.ClientConnInterface {
+	return streamingConnection{connection, nodeName, p}
 }
 
 type streamingConnection struct {
 	*grpc.ClientConn
-	pool *Pool
+	nodeName string
+	pool     *Pool
 }
 
 var (
@@ -60,7 +64,7 @@ func (c streamingConnection) StartSearch(request *querypb.SearchRequest, deadlin
 	if !isStreamable(request) {
 		return nil
 	}
-	stream := c.pool.getStream(c.ClientConn)
+	stream := c.pool.getStream(c.nodeName, c.ClientConn)
 	call := &multiplex.Call[querypb.SearchCall, *querypb.SearchResult]{Request: querypb.SearchCall{Request: request}, Deadline: deadline}
 	isStarted := stream.StartCall(call, func() {
 		switch {
@@ -83,7 +87,7 @@ func isStreamable(request *querypb.SearchRequest) bool {
 	return responseSize > 0 && responseSize <= maxStreamedSize
 }
 
-func (p *Pool) getStream(connection *grpc.ClientConn) *clientStream {
+func (p *Pool) getStream(nodeName string, connection *grpc.ClientConn) *clientStream {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if stream := p.streams[connection]; stream != nil {
@@ -95,7 +99,11 @@ func (p *Pool) getStream(connection *grpc.ClientConn) *clientStream {
 	stream := multiplex.New[querypb.SearchCall, *querypb.SearchResult](maxPendingCalls)
 	p.streams[connection] = stream
 	go func() {
-		err := exchangeMessages(querypb.NewQueryClient(connection), stream)
+		var streamConnection grpc.ClientConnInterface = connection
+		if p.AddSideSockets != nil {
+			streamConnection = p.AddSideSockets(nodeName, connection)
+		}
+		err := exchangeMessages(querypb.NewQueryClient(streamConnection), stream)
 		p.mutex.Lock()
 		delete(p.streams, connection)
 		p.mutex.Unlock()

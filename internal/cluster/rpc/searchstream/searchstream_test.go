@@ -18,13 +18,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/responselimit"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/sidesocket"
 )
 
 type testServer struct {
 	querypb.UnimplementedQueryServer
-	search         SearchFunc
-	responses      *responselimit.Limiter
-	unaryCallCount atomic.Int64
+	search                          SearchFunc
+	responses                       *responselimit.Limiter
+	unaryCallCount, sideSocketCount atomic.Int64
 	// A value on failures ends a stream.
 	failures chan error
 }
@@ -45,19 +46,28 @@ func (s *testServer) StreamSearches(stream querypb.Query_StreamSearchesServer) e
 	}
 }
 
-func startServer(t *testing.T, search SearchFunc) (*testServer, testClient) {
+func startServer(t *testing.T, usesSideSockets bool, search SearchFunc) (*testServer, testClient) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	service := &testServer{search: search, failures: make(chan error)}
 	service.responses = responselimit.New(200<<10, func() error { return status.Error(codes.ResourceExhausted, "response limit") })
-	server := grpc.NewServer(rpc.ServerOptions()...)
+	server := grpc.NewServer(append(rpc.ServerOptions(), rpc.RejectMisdirectedCalls(func() rpc.Identity { return rpc.Identity{} })...)...)
 	querypb.RegisterQueryServer(server, service)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	connection, err := grpc.NewClient(listener.Addr().String(), rpc.DialOptions()...)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	return service, testClient{new(Pool).WrapConnection(connection)}
+	pool := &Pool{}
+	if usesSideSockets {
+		pool.AddSideSockets = func(_ string, connection *grpc.ClientConn) grpc.ClientConnInterface {
+			return sidesocket.Client{ClientConnInterface: connection, MaxMessageSize: rpc.MaxMessageSize, Dial: func(ctx context.Context) (net.Conn, error) {
+				service.sideSocketCount.Add(1)
+				return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+			}}
+		}
+	}
+	return service, testClient{pool.WrapConnection("query-0", connection)}
 }
 
 type testClient struct{ connection grpc.ClientConnInterface }
@@ -91,7 +101,7 @@ func TestConcurrentCallsGetTheirOwnResponsesAndOverflowToUnaryCalls(t *testing.T
 	const overflowCount = 20
 	var arrivals, callers sync.WaitGroup
 	arrivals.Add(maxPendingCalls + overflowCount)
-	server, client := startServer(t, func(ctx context.Context, request *querypb.SearchRequest) (*querypb.SearchResponse, error) {
+	server, client := startServer(t, true, func(ctx context.Context, request *querypb.SearchRequest) (*querypb.SearchResponse, error) {
 		arrivals.Done()
 		arrivals.Wait()
 		return echoFilter(ctx, request)
@@ -109,8 +119,14 @@ func TestConcurrentCallsGetTheirOwnResponsesAndOverflowToUnaryCalls(t *testing.T
 }
 
 func TestBlockedCallDelaysNoOtherAndEndsWithItsCallerOrStream(t *testing.T) {
+	require.Zero(t, checkBlockedCalls(t, false).sideSocketCount.Load())
+	// The second socket replaces that of the failed stream.
+	require.EqualValues(t, 2, checkBlockedCalls(t, true).sideSocketCount.Load())
+}
+
+func checkBlockedCalls(t *testing.T, usesSideSockets bool) *testServer {
 	started, ended := make(chan struct{}), make(chan struct{})
-	server, client := startServer(t, func(ctx context.Context, request *querypb.SearchRequest) (*querypb.SearchResponse, error) {
+	server, client := startServer(t, usesSideSockets, func(ctx context.Context, request *querypb.SearchRequest) (*querypb.SearchResponse, error) {
 		if request.Filter == "block" {
 			started <- struct{}{}
 			<-ctx.Done()
@@ -138,10 +154,11 @@ func TestBlockedCallDelaysNoOtherAndEndsWithItsCallerOrStream(t *testing.T) {
 		cancel()
 	}
 	require.Zero(t, server.unaryCallCount.Load())
+	return server
 }
 
 func TestResponsesCountAgainstTheLimitUntilSent(t *testing.T) {
-	server, client := startServer(t, echoFilter)
+	server, client := startServer(t, true, echoFilter)
 	request := newRequest(string(make([]byte, 80<<10)))
 	_, err := client.Search(t.Context(), request)
 	require.NoError(t, err)
