@@ -43,7 +43,7 @@ type missLimits struct{ missRate, poorRate float64 }
 
 var (
 	// rowLimits also leave room for filters and for queries of other kinds.
-	rowLimits   = missLimits{0.022, 0.005}
+	rowLimits   = missLimits{0.022, 0.004}
 	queryLimits = missLimits{0.03, 0.007}
 )
 
@@ -65,10 +65,10 @@ func (c Calibration) Interpolate(other Calibration, weight float64) Calibration 
 	}
 }
 
-// getThresholdOffset is higher for a search that needs far more lists than the measured ones, such as one of a new topic, or one whose
-// filter excludes the nearest lists.
-func (c Calibration) getThresholdOffset(probeCount int) float64 {
-	if c.UsualProbeCount == 0 || probeCount <= c.UsualProbeCount {
+// getThresholdOffset is higher for a search of an unmeasured kind that needs far more lists than the measured ones: one of a new topic, or one
+// whose filter excludes the nearest lists.
+func (c Calibration) getThresholdOffset(probeCount int, isUnmeasuredKind bool) float64 {
+	if !isUnmeasuredKind || c.UsualProbeCount == 0 || probeCount <= c.UsualProbeCount {
 		return c.ThresholdOffset
 	}
 	weight := min(math.Log(float64(probeCount)/float64(c.UsualProbeCount))/math.Log(maxProbeCountRatio), 1)
@@ -93,7 +93,7 @@ type Calibrator struct {
 // NewRowCalibrator returns a calibrator whose queries are stored rows. Those would be too easy, because their near-duplicates share their
 // lists, so it holds the near-duplicates out. The searched views hold rowShare of the collection.
 func NewRowCalibrator(rowShare float64) *Calibrator {
-	c := &Calibrator{rowShare: rowShare, lowest: Calibration{minThresholdOffset, math.MaxInt}, limits: rowLimits, isHeldOut: true}
+	c := &Calibrator{rowShare: rowShare, lowest: Calibration{ThresholdOffset: minThresholdOffset}, limits: rowLimits, isHeldOut: true}
 	return c.allocateLevels(maxThresholdOffset - minThresholdOffset)
 }
 

@@ -72,13 +72,12 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 	if query.Accept != nil && !query.HasManyMatches || !finder.views.hasLiveRows(minMatchCount) {
 		requiredCount = max(requiredCount, minMatchCount)
 	}
-	bestCount := max(query.countNeededHits(judgedCount), minJudgedHitCount)
-	sampleCount := max(bestCount, sampleMatchCount)
 	for !scanner.hasScannedAllLists() {
-		sample, err := finder.findMatches(ctx, sampleCount)
+		sample, bestCount, err := s.findSample(ctx, query.countNeededHits(judgedCount))
 		if err != nil {
 			return err
 		}
+		sampleCount := max(bestCount, sampleMatchCount)
 		growth := float64(sampleCount+1) / float64(len(sample)+1)
 		if len(sample) == sampleCount {
 			scanner.minRetentionLimit = math.Nextafter32(sample[sampleCount-1].estimate+finder.refiner.scanSlack, infinity)
@@ -87,9 +86,9 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 				return err
 			}
 			score := s.computeReachScore(sample, bestCount) + float64(nearnessWeight*nearness) - float64(remotenessWeight*s.remoteness)
-			threshold := defaultThreshold + query.Calibration.getThresholdOffset(scanner.probeCount) + float64(thresholdSlope*query.getTargetRecallAdjustment())
+			threshold := defaultThreshold + query.Calibration.getThresholdOffset(scanner.probeCount, query.Accept != nil || s.remoteness == 1) + float64(thresholdSlope*query.getTargetRecallAdjustment())
 			if growth = math.Exp((threshold - score) / stoppingScoreSlope); growth <= 1 {
-				bound := min(sample[query.countNeededHits(judgedCount)-1].estimate, s.getHitBound(query.countPossibleHits(judgedCount)))
+				bound := min(sample[min(query.countNeededHits(judgedCount), bestCount)-1].estimate, s.getHitBound(query.countPossibleHits(judgedCount)))
 				growth = float64(s.findPromisingRank(sample[:bestCount], bound)+1) / float64(scanner.probeCount)
 			}
 		}
@@ -105,6 +104,34 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 		}
 	}
 	return nil
+}
+
+// findSample returns the best sampleMatchCount matches, or more, of which the first bestCount stand for the best neededCount rows.
+// The result is shorter if the scanned lists have too few.
+func (p *prober) findSample(ctx context.Context, neededCount int) (sample []match, bestCount int, err error) {
+	bestCount = max(neededCount, minJudgedHitCount)
+	// A filter can reject all other members of a group.
+	if neededCount > minJudgedHitCount && p.finder.query.Accept == nil {
+		if sample, err = p.finder.findMatches(ctx, sampleMatchCount); err != nil {
+			return nil, 0, err
+		}
+		bestCount = max(estimateMatchCount(sample, neededCount), minJudgedHitCount)
+	}
+	sample, err = p.finder.findMatches(ctx, max(bestCount, sampleMatchCount))
+	return sample, bestCount, err
+}
+
+// estimateMatchCount returns how many of the best matches hold rowCount rows, if the members of their groups are live, and those after
+// matches are single rows.
+func estimateMatchCount(matches []match, rowCount int) (matchCount int) {
+	for ; matchCount < len(matches) && rowCount > 0; matchCount++ {
+		if row := &matches[matchCount]; row.table != nil {
+			rowCount -= len(row.table.getMembers()) - int(row.memberIndex)
+		} else {
+			rowCount--
+		}
+	}
+	return matchCount + max(rowCount, 0)
 }
 
 // computeReachScore grows with how far the scan has gone beyond the lists of sample, whose first bestCount matches stand for the hits.
@@ -151,11 +178,12 @@ func (p *prober) computeReachScore(sample []match, bestCount int) float64 {
 // computeNextKey returns the mean order key of the first unscanned lists, and extends orderKeys to those.
 func (p *prober) computeNextKey() (nextKey float64) {
 	scanner := &p.finder.refiner.scanner
-	probes := scanner.query.GetProbes(scanner.probeCount + 1 + int(lookaheadShare*float64(scanner.probeCount)))
-	for _, probe := range probes[len(p.orderKeys):] {
+	// Ordering more lists only to look ahead would cost more than it is worth.
+	probes := scanner.query.GetProbes(max(min(scanner.probeCount+int(lookaheadShare*float64(scanner.probeCount)), scanner.query.CountOrderedLists()-1), scanner.probeCount) + 1)
+	for _, probe := range probes[min(len(p.orderKeys), len(probes)):] {
 		p.orderKeys = append(p.orderKeys, float64(scanner.query.GetOrderKey(probe)))
 	}
-	for _, key := range p.orderKeys[scanner.probeCount:] {
+	for _, key := range p.orderKeys[scanner.probeCount:len(probes)] {
 		nextKey += key
 	}
 	return nextKey / float64(len(probes)-scanner.probeCount)
@@ -170,7 +198,7 @@ func (s *Searcher) computeNearness(ctx context.Context, sample []match, hitCount
 	}
 	// Only rescoring tells how many members of a group are live and pass the filter.
 	nearCount := 0
-	for nearCount < hitCount && sample[nearCount].estimate < nearMatchRatio*median {
+	for nearCount < min(hitCount, len(sample)) && sample[nearCount].estimate < nearMatchRatio*median {
 		nearCount++
 	}
 	if err := s.rescoreMatches(ctx, sample[:nearCount], min(hitCount, s.finder.query.TopK)); err != nil {

@@ -37,7 +37,11 @@ func (q *Query) countPossibleHits(hitCount int) int {
 // rescoreBestMatches rescores matches until it has hitCount hits, and the other matches are unlikely to be among the needed ones.
 func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExhausted bool, err error) {
 	query := s.finder.query
-	neededCount, count := query.countPossibleHits(hitCount), hitCount
+	first, err := s.finder.findMatches(ctx, min(hitCount, sampleMatchCount))
+	if err != nil {
+		return false, err
+	}
+	neededCount, count := query.countPossibleHits(hitCount), estimateMatchCount(first, hitCount)
 	if s.finder.refiner.scanner.hasScannedAllLists() && !query.HasManyMatches {
 		count = max(count, minMatchCount)
 	}
@@ -56,7 +60,9 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 		}
 		s.maxNeededEstimate = s.computeEstimateLimit(rescored, neededCount)
 		previousCount := count
-		for count < len(matches) && matches[count].estimate <= s.maxNeededEstimate {
+		// The members of a group may have been dead, or have failed the filter.
+		lacksHits := len(s.hits) < hitCount && count < hitCount
+		for count < len(matches) && (matches[count].estimate <= s.maxNeededEstimate || lacksHits && count < hitCount) {
 			count++
 		}
 		if count == previousCount {

@@ -152,6 +152,14 @@ func (q *Query) GetProbes(count int) []Probe {
 	return q.probes[:count:count]
 }
 
+// CountOrderedLists returns about the count up to which GetProbes needs no further search of the codebook.
+func (q *Query) CountOrderedLists() (count int) {
+	for index := range q.layers {
+		count += len(q.layers[index].lists.accepted)
+	}
+	return count
+}
+
 func (l *layerQuery) peekProbe() (_ Probe, exists bool) {
 	lists := l.getLists(l.routedListCount + 1)
 	if len(lists) == l.routedListCount {
