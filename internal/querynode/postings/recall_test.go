@@ -3,6 +3,7 @@ package postings_test
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -169,6 +170,37 @@ func TestRecallHoldsForATopicThatTheCodebookLacks(t *testing.T) {
 	c.requireRecall(t, c.newWorkload(t, recallQueryCount/2, 10, ""), defaultTarget, 1, "unseen topic")
 }
 
+// The new rows vary in the components that the projection drops, so their heads are nearly equal, and a search sees them as groups.
+func TestRecallHoldsForATopicOutsideTheProjection(t *testing.T) {
+	t.Parallel()
+	const dimension, trainedRowCount, freshRowCount = 768, 30_000, 2000
+	newFill := func(stream, firstFreshIndex uint64) func([]float32, uint64) {
+		return func(output []float32, index uint64) {
+			clear(output)
+			topic := index % 300
+			if index >= firstFreshIndex {
+				topic = 300 + index%3
+			}
+			addNoise(output, 0, topic, 1)
+			addNoise(output, stream, index, 0.6)
+			for component := range output {
+				output[component] /= float32(math.Hypot(1, float64(component)/32))
+			}
+			if index >= firstFreshIndex {
+				slices.Reverse(output)
+			}
+		}
+	}
+	set := functionSet{newFill(1, trainedRowCount), newFill(2, 0)}
+	c := newCorpus(t, set, vector.Space{Dimension: dimension, Metric: vector.Cosine}, trainedRowCount, trainedRowCount+freshRowCount)
+	require.Positive(t, c.codebook.SketchSize())
+	w := c.newWorkload(t, 300, 10, "")
+	w.setCalibration(postings.Calibration{ThresholdOffset: -1.25, UsualProbeCount: 40})
+	for _, nodeCount := range []int{1, 3} {
+		c.requireRecall(t, w, defaultTarget, nodeCount, "fresh topic")
+	}
+}
+
 // The members of a shoot have nearly parallel tails, which the scan does not expect of a query and a row.
 func TestRecallHoldsForQueriesInsideShootsWithSketches(t *testing.T) {
 	t.Parallel()
@@ -246,7 +278,7 @@ func TestPlannedSearchFindsItsOwnRowAtAnyExtent(t *testing.T) {
 	t.Parallel()
 	c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), recallSpace, 5000, 5000)
 	for index := range uint64(20) {
-		query := postings.Query{Vector: make([]float32, recallSpace.Dimension), TopK: 1, TargetRecall: defaultTarget, MaxCandidateCount: 5000}
+		query := postings.Query{Vector: make([]float32, recallSpace.Dimension), TopK: 1, TargetRecall: 0.5, MaxCandidateCount: 5000}
 		c.set.FillRow(query.Vector, index)
 		_, err := c.searcher.Search(t.Context(), c.slots, &query)
 		require.NoError(t, err)

@@ -278,7 +278,7 @@ func (q *Query) LowerGroupEstimates(probe Probe, radii []GroupRadius, estimates 
 // radius is not scaled.
 func (q *Query) EstimateNearestMember(list uint32, radius GroupRadius, memberCount int, distance float32) float32 {
 	layer, separation := q.GetLayer(list), float64(radius.getSeparation()*memberFactors[getFactorIndex(memberCount)])
-	if converted := q.layers[layer].convertRadius(radius.getSeparation()); q.book.space.Metric != vector.Dot && float64(distance) <= 2*converted*converted {
+	if converted := q.layers[layer].convertRadius(radius.getSeparation()); q.book.space.Metric != vector.Dot && float64(distance) <= 2*converted*converted*q.layers[layer].magnification {
 		// The query lies within the group, and may be next to any member.
 		return -math.MaxFloat32
 	}
