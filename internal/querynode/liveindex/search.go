@@ -167,10 +167,9 @@ func (s *Search) completeQuery(query postings.Query) *postings.Query {
 
 func (s *Search) recordResult(result postings.Result, err error) (_ postings.Result, isAnswered bool, _ error) {
 	current, metrics := s.searcher.GetPartialResult(), s.layers.collection.metrics
-	// A deeper search that has to start again lowers the counts.
 	addIncrease := func(total *int, counter prometheus.Counter, count, previousCount int) {
-		*total += max(count-previousCount, 0)
-		counter.Add(float64(max(count-previousCount, 0)))
+		*total += count - previousCount
+		counter.Add(float64(count - previousCount))
 	}
 	addIncrease(&s.work.ListCount, metrics.probes, current.ProbeCount, s.counted.ProbeCount)
 	addIncrease(&s.work.EntryCount, metrics.scannedRows, current.ScannedRowCount, s.counted.ScannedRowCount)

@@ -20,9 +20,6 @@ func (l *Lists) ChangeExtensions(codebook *ivf.Codebook, sharedLayerCount int) *
 		l.settledLayerCount.Store(int32(sharedLayerCount))
 	}
 	l.placementVersion.Add(1)
-	if sharedLayerCount < len(l.codebook.ListLayers()) {
-		l.hasReplacedLayer.Store(true)
-	}
 	return next
 }
 
@@ -137,7 +134,6 @@ func (l *Lists) FinishSettling(ctx context.Context, workers parallel.Workers) er
 		return err
 	}
 	clear(l.listsWithDuplicates)
-	l.hasReplacedLayer.Store(false)
 	l.settledLayerCount.Store(0)
 	l.releaseFreeMemory()
 	return nil

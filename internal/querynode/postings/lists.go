@@ -105,8 +105,6 @@ type storage struct {
 
 	// settledLayerCount is 0 if the lists are settled. Otherwise every row is where that many layers, or more, put it.
 	settledLayerCount atomic.Int32
-	// hasReplacedLayer is set while the rows of an extension may have returned to the unsettled lists of earlier layers.
-	hasReplacedLayer atomic.Bool
 	// placementVersion counts the changes of the extensions, and the allocations of slots.
 	placementVersion                           atomic.Uint64
 	listSetMutex                               sync.Mutex

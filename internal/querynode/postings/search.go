@@ -132,17 +132,8 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 }
 
 // Deepen continues the previous search, which must have succeeded and had no Extent. query differs from that search's only in TopK, HitShare,
-// Calibration and MaxCandidateCount. The counts of the result include the earlier work, unless that is too shallow to be continued.
+// Calibration and MaxCandidateCount. The counts of the result include the earlier work.
 func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
-	result, err := s.continueSearch(ctx, query)
-	if err == nil && s.finder.settledLayerCount == 0 && s.finder.refiner.scanner.lists.hasReplacedLayer.Load() {
-		// The search began on settled lists, and so has not allowed for the duplicates that they may have by now.
-		return s.Search(ctx, s.finder.views, query)
-	}
-	return result, err
-}
-
-func (s *Searcher) continueSearch(ctx context.Context, query *Query) (Result, error) {
 	if s.startHits(query); query.Extent != nil {
 		isExhausted, err := s.rescoreExtent(ctx, *query.Extent)
 		if err != nil {
