@@ -133,6 +133,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [index-speed](index-speed.md) | The profile and roofline of one search | Current |
 | [search-fixed-cost](search-fixed-cost.md) | A search's cost per shard and per call | Current |
 | [index-search-cost](index-search-cost.md) | Lowering the CPU time of an indexed search | Current |
+| [index-groups](index-groups.md) | One entry for a group of near-duplicates, codes for its members, and training without them | Current |
 | [index-second-entry](index-second-entry.md) | Two entries for each row, and more lists, on large nodes | Current |
 | [search-plan](search-plan.md) | One mirror set chooses the lists for all | Current |
 | [search-memory](search-memory.md) | Bounding the estimates that a search keeps | Current |
