@@ -25,7 +25,8 @@ const (
 	maxQueryIncrease = 1.5
 	// A poor search misses most of its neighbors, and is judged by at least minPoorHitCount hits. So few searches may be poor that
 	// their count would be noise, so the offset is extrapolated from that for countablePoorRate.
-	minPoorHitCount, countablePoorRate = 5, 0.02
+	// They fall e times while it grows by poorSlope.
+	minPoorHitCount, countablePoorRate, poorSlope = 5, 0.02, 0.8
 	// Fewer than minMeasuredQueryCount queries do not justify a change of the offset.
 	minMeasuredQueryCount = 64
 	// The near-duplicates of a row lie within duplicateRadius of the way from it to the best rows of its other lists.
@@ -43,7 +44,7 @@ type missLimits struct{ missRate, poorRate float64 }
 
 var (
 	// rowLimits also leave room for filters and for queries of other kinds.
-	rowLimits   = missLimits{0.022, 0.004}
+	rowLimits   = missLimits{0.022, 0.003}
 	queryLimits = missLimits{0.03, 0.007}
 )
 
@@ -149,11 +150,15 @@ func (c *Calibrator) addResults(query *Query, results []Result, expected []repli
 	for level, result := range results[:min(len(results), len(c.missRateSums))] {
 		// If only some first hits outlast the merge, all misses may be among those.
 		c.missRateSums[level] += float64(countMisses(result.Hits[:mergedCount], expected[:mergedCount])) / min(float64(mergedCount), meanMergedCount)
-		if 2*countMisses(result.Hits[:judgedCount], expected[:judgedCount]) > judgedCount {
+		if missesMost(result.Hits[:judgedCount], expected) && missesMost(result.Hits[:mergedCount], expected) {
 			c.poorCounts[level]++
 		}
 		c.probeCounts[level] = append(c.probeCounts[level], result.ProbeCount)
 	}
+}
+
+func missesMost(hits, expected []replica.Hit) bool {
+	return 2*countMisses(hits, expected[:len(hits)]) > len(hits)
 }
 
 // countMisses compares by distance, so that ties count as found.
@@ -185,7 +190,7 @@ func (c *Calibrator) findThresholdOffset() float64 {
 	}
 	maxMissSum, maxPoorCount := c.limits.missRate*float64(c.queryCount), c.limits.poorRate*float64(c.queryCount)
 	countableCount := min(max(c.poorCounts[0], maxPoorCount), countablePoorRate*float64(c.queryCount))
-	poorLevel := findLevel(c.poorCounts, countableCount) + float64(thresholdSlope/thresholdOffsetStep*math.Log(countableCount/maxPoorCount))
+	poorLevel := findLevel(c.poorCounts, countableCount) + float64(poorSlope/thresholdOffsetStep*math.Log(countableCount/maxPoorCount))
 	level := min(max(findLevel(c.missRateSums, maxMissSum), poorLevel), float64(len(c.poorCounts)-1))
 	return c.lowest.ThresholdOffset + float64(thresholdOffsetStep*level)
 }

@@ -89,13 +89,18 @@ func (f *matchFinder) scanLists(ctx context.Context, probeCount int) error {
 
 // findMatches returns the count matches with the lowest estimates, or all if the scanned lists have fewer.
 func (f *matchFinder) findMatches(ctx context.Context, count int) ([]match, error) {
+	return f.findMatchesThrough(ctx, count, infinity)
+}
+
+// findMatchesThrough is findMatches for the matches with an estimate of at most maxEstimate.
+func (f *matchFinder) findMatchesThrough(ctx context.Context, count int, maxEstimate float32) ([]match, error) {
 	for batchSize := max(count+count/4-f.countCompleteMatches(), filterGroupSize); ; batchSize *= 4 {
-		limit := infinity
+		limit := maxEstimate
 		if len(f.matches) >= count {
-			limit = f.matches[count-1].estimate
+			limit = min(limit, f.matches[count-1].estimate)
 		}
 		if f.completeThrough >= limit {
-			return f.matches[:min(count, len(f.matches))], nil
+			return f.matches[:sort.Search(min(count, len(f.matches)), func(index int) bool { return f.matches[index].estimate > limit })], nil
 		}
 		if err := f.addMatches(ctx, batchSize, limit); err != nil {
 			return nil, err

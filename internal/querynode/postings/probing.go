@@ -28,6 +28,8 @@ const (
 	maxProbeGrowth     = 3
 	// A match is rescored between the steps of the scan if its estimate is below nearMatchRatio of the sample's median.
 	nearMatchRatio = 0.7
+	// cosineRoundingError bounds the distance of a vector from itself.
+	cosineRoundingError = 0x1p-21
 	// referenceMissRate is that of the target recall whose recall adjustment is 0.
 	referenceMissRate = 0.05
 )
@@ -72,6 +74,9 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 	if query.Accept != nil && !query.HasManyMatches || !finder.views.hasLiveRows(minMatchCount) {
 		requiredCount = max(requiredCount, minMatchCount)
 	}
+	if requiredCount == hitCount && s.hasOnlyOwnHits() {
+		return nil
+	}
 	for !scanner.hasScannedAllLists() {
 		sample, bestCount, err := s.findSample(ctx, query.countNeededHits(judgedCount))
 		if err != nil {
@@ -104,6 +109,15 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 		}
 	}
 	return nil
+}
+
+// hasOnlyOwnHits reports whether TopK rows have the query's own vector, so that no other list can have a nearer one.
+func (s *Searcher) hasOnlyOwnHits() bool {
+	topK, metric := s.finder.query.TopK, s.finder.refiner.scanner.lists.codebook.Space().Metric
+	if len(s.hits) < topK || metric == vector.Dot {
+		return false
+	}
+	return s.hits[topK-1].Distance == 0 || metric == vector.Cosine && s.hits[topK-1].Distance <= cosineRoundingError
 }
 
 // findSample returns the best sampleMatchCount matches, or more, of which the first bestCount stand for the best neededCount rows.

@@ -278,7 +278,7 @@ func TestPlannedSearchFindsItsOwnRowAtAnyExtent(t *testing.T) {
 	t.Parallel()
 	c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), recallSpace, 5000, 5000)
 	for index := range uint64(20) {
-		query := postings.Query{Vector: make([]float32, recallSpace.Dimension), TopK: 1, TargetRecall: 0.5, MaxCandidateCount: 5000}
+		query := postings.Query{Vector: make([]float32, recallSpace.Dimension), TopK: 1, TargetRecall: defaultTarget, MaxCandidateCount: 5000}
 		c.set.FillRow(query.Vector, index)
 		_, err := c.searcher.Search(t.Context(), c.slots, &query)
 		require.NoError(t, err)
@@ -298,6 +298,21 @@ func TestPlannedSearchFindsItsOwnRowAtAnyExtent(t *testing.T) {
 		query.Route.OwnEntry = nil
 		_, err = planned.Search(t.Context(), c.slots, &query)
 		require.ErrorContains(t, err, "route has an entry of 0 bytes")
+	}
+}
+
+func TestSearchForOneRowByItsOwnVectorScansOnlyTheFirstLists(t *testing.T) {
+	t.Parallel()
+	for _, metric := range []vector.Metric{vector.L2, vector.Cosine} {
+		c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), vector.Space{Dimension: recallSpace.Dimension, Metric: metric}, 10_000, 10_000)
+		for index := range uint64(50) {
+			query := postings.Query{Vector: make([]float32, recallSpace.Dimension), TopK: 1, TargetRecall: 0.99, MaxCandidateCount: 5000}
+			c.set.FillRow(query.Vector, index)
+			result, err := c.searcher.Search(t.Context(), c.slots, &query)
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprint("key-", index), string(result.Hits[0].GetKey()))
+			require.Less(t, result.ProbeCount, 16)
+		}
 	}
 }
 

@@ -45,28 +45,23 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 	if s.finder.refiner.scanner.hasScannedAllLists() && !query.HasManyMatches {
 		count = max(count, minMatchCount)
 	}
-	for {
-		step := max(minRescoringStep, count/4)
-		matches, err := s.finder.findMatches(ctx, count+step)
+	for rescoredCount, limit := 0, infinity; ; count += max(minRescoringStep, count/4) {
+		matches, err := s.finder.findMatchesThrough(ctx, count, limit)
+		if err == nil && len(matches) > rescoredCount {
+			err = s.rescoreMatches(ctx, matches, hitCount)
+		}
 		if err != nil {
 			return false, err
-		}
-		rescored := matches[:min(count, len(matches))]
-		if err := s.rescoreMatches(ctx, rescored, hitCount); err != nil {
-			return false, err
-		} else if len(matches) <= count {
+		} else if len(matches) < count && limit == infinity {
 			s.maxNeededEstimate = infinity
 			return true, nil
-		}
-		s.maxNeededEstimate = s.computeEstimateLimit(rescored, neededCount)
-		previousCount := count
-		// The members of a group may have been dead, or have failed the filter.
-		lacksHits := len(s.hits) < hitCount && count < hitCount
-		for count < len(matches) && (matches[count].estimate <= s.maxNeededEstimate || lacksHits && count < hitCount) {
-			count++
-		}
-		if count == previousCount {
+		} else if len(matches) <= rescoredCount {
 			return false, ctx.Err()
+		}
+		rescoredCount, count, s.maxNeededEstimate = len(matches), len(matches), s.computeEstimateLimit(matches, neededCount)
+		// The other members of a group may have been dead, or have failed the filter.
+		if limit = s.maxNeededEstimate; len(s.hits) < hitCount && count < hitCount {
+			limit = infinity
 		}
 	}
 }
