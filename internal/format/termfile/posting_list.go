@@ -140,7 +140,7 @@ func decodeDeltas(pairs [][2]uint32, data []byte, width, row uint32) {
 // appendListRows appends the rows of list in [start, end), in ascending order.
 func (f *File) appendListRows(rows []uint32, list postingList, start, end uint32) []uint32 {
 	if list.isBitmap() {
-		return f.appendBitmapRows(rows, list.getFirstWordIndex(), start, end)
+		return f.appendBitmapRows(rows, start, end, list.getFirstWordIndex())
 	}
 	previousCount := len(rows)
 	for partition := start >> list.shift; partition<<list.shift < end; partition++ {
@@ -149,11 +149,16 @@ func (f *File) appendListRows(rows []uint32, list postingList, start, end uint32
 	return clipAppendedRows(rows, previousCount, start, end)
 }
 
-func (f *File) appendBitmapRows(rows []uint32, firstWordIndex int, start, end uint32) []uint32 {
+// appendBitmapRows appends the rows in [start, end) that the bitmap at firstWordIndex and those at otherWordIndexes all have.
+func (f *File) appendBitmapRows(rows []uint32, start, end uint32, firstWordIndex int, otherWordIndexes ...int) []uint32 {
 	previousCount := len(rows)
 	var mismatches uint64
 	for wordOffset := start / wordDataBitCount; wordOffset*wordDataBitCount < end; wordOffset++ {
 		data, mismatch := readWord(f.words, firstWordIndex+int(wordOffset))
+		for _, otherWordIndex := range otherWordIndexes {
+			otherData, otherMismatch := readWord(f.words, otherWordIndex+int(wordOffset))
+			data, mismatch = data&otherData, mismatch|otherMismatch
+		}
 		for mismatches |= mismatch; data != 0; data &= data - 1 {
 			rows = append(rows, wordOffset*wordDataBitCount+uint32(bits.TrailingZeros64(data)))
 		}

@@ -85,5 +85,5 @@ func (f *File) FindRow(run *Run, position uint64) (row uint32, isFound bool) {
 
 // AppendIndexedRows appends the row numbers in [start, end) that were given to Writer.AddRun, with or without terms.
 func (f *File) AppendIndexedRows(rows []uint32, start, end uint32) []uint32 {
-	return f.appendBitmapRows(rows, int(f.footer.PresenceOffset/wordSize), start, end)
+	return f.appendBitmapRows(rows, start, end, int(f.footer.PresenceOffset/wordSize))
 }

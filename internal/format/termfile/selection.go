@@ -63,7 +63,7 @@ func (f *File) Select(s *Selection, bounds []string, scratch *Scratch) {
 		s.rows = slices.Compact(s.rows)
 	}
 	s.count = max(min(s.count, int(f.footer.RowCount)), 0)
-	if len(s.lists) == 1 && len(s.rows) == 0 && s.lists[0].isBitmap() {
+	if s.isBitmap() {
 		s.values, s.valueBounds = newPackedArray(s.lists[0].getFirstWordIndex(), 1), append(s.valueBounds[:0], 1, 2)
 	} else if s.count > 0 {
 		s.values = f.ordinals
@@ -209,6 +209,27 @@ func (s *Selection) AppendRows(rows []uint32, start, end uint32, scratch *Scratc
 		rows = rows[:previousCount+len(slices.Compact(rows[previousCount:]))]
 	}
 	return rows
+}
+
+// AppendCommonRows is AppendRows of the first of selections, which belong to one file. If they start with several bitmaps it intersects
+// those by words. It returns the selections that it has not applied.
+func AppendCommonRows(selections []*Selection, rows []uint32, start, end uint32, scratch *Scratch) (_ []uint32, remaining []*Selection) {
+	var buffer [4]int
+	wordIndexes := buffer[:0]
+	for _, s := range selections {
+		if !s.isBitmap() {
+			break
+		}
+		wordIndexes = append(wordIndexes, s.values.firstWordIndex)
+	}
+	if len(wordIndexes) < 2 || start >= end {
+		return selections[0].AppendRows(rows, start, end, scratch), selections[1:]
+	}
+	return selections[0].file.appendBitmapRows(rows, start, end, wordIndexes[0], wordIndexes[1:]...), selections[len(wordIndexes):]
+}
+
+func (s *Selection) isBitmap() bool {
+	return len(s.lists) == 1 && len(s.rows) == 0 && s.lists[0].isBitmap()
 }
 
 func (s *Selection) collectRows(scratch *Scratch) {

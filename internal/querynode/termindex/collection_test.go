@@ -323,7 +323,7 @@ func TestPhotosMeetTheSizeTargetAndAreEstimated(t *testing.T) {
 		f.writeRows(f.shards[index%len(f.shards)], rows[:100]...)
 	}
 	rare, frequent := selectKeyword(0.005), selectKeyword(0.3)
-	f.requireIndexed(rare, rare+" && "+frequent, rare+" && "+selectKeyword(0.01), selectDates(0.01), selectDates(0.5)+" && "+frequent)
+	f.requireIndexed(rare, rare+" && "+frequent, rare+" && "+selectKeyword(0.01), frequent+" && "+selectKeyword(0.1), selectDates(0.01), selectDates(0.5)+" && "+frequent)
 	for _, expression := range []string{rare, frequent, selectDates(0.01), selectDates(0.5) + " && " + frequent} {
 		m := f.lookUp(expression)
 		require.InEpsilon(t, len(m.AppendRows(nil, 0, MaxRowID, rowCount)), m.EstimateCount(), 0.1, expression)

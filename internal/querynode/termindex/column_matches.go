@@ -121,8 +121,8 @@ func (m *columnMatches) appendSegmentRows(rows []RowID, segmentIndex int, after,
 	if selections[0].GetCount() == 0 {
 		return rows
 	}
-	scratch.rowNumbers = selections[0].AppendRows(scratch.rowNumbers[:0], s.findRowAfter(after), s.findRowAfter(last), &scratch.Scratch)
-	return s.appendRowIDs(rows, scratch.filterRowNumbers(selections[1:]), m.applied)
+	scratch.rowNumbers, selections = termfile.AppendCommonRows(selections, scratch.rowNumbers[:0], s.findRowAfter(after), s.findRowAfter(last), &scratch.Scratch)
+	return s.appendRowIDs(rows, scratch.filterRowNumbers(selections), m.applied)
 }
 
 // appendRowsAboveFloors reads a segment with few matches at once, and any other by its routes that end above their floors.
