@@ -152,7 +152,8 @@ Entries about single bugs have [their own index](bugs/README.md).
 |---|---|---|
 | [attribute-values](attribute-values.md) | Exact integers, nested values and times | Current |
 | [attribute-filters](attribute-filters.md) | Evaluating CEL on stored bytes | Current |
-| [attribute-index](attribute-index.md) | Inverted indexes for exact filtered searches | Current |
+| [attribute-index](attribute-index.md) | Inverted indexes for exact filtered searches | Superseded by [term-index](term-index.md) |
+| [term-index](term-index.md) | Tiered term files across shards, against vellum and roaring | Current |
 | [filter-compilation](filter-compilation.md) | Fast compilation, and bounds on a filter's cost | Current |
 | [declared-attributes](declared-attributes.md) | Declarations, and loops in filters | Current |
 | [declared-type-binding](declared-type-binding.md) | Declared timestamps, dotted names and partition columns | Current |
