@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
@@ -38,6 +39,13 @@ func (f *listFixture) checkSearch(random *rand.Rand, compiled *filter.Filter) {
 	search.AddView(f.shard, &view)
 	assert.True(f.t, search.FinishViews())
 	rows := slices.DeleteFunc(slices.Collect(view.IterateLiveRows(0, view.Applied())), func(row replica.StoredRow) bool { return query.Accept != nil && !query.Accept(row) })
+	if selection := search.StartSelection(); query.Accept != nil && selection != nil {
+		// The search must then find every match, so the selection may omit none.
+		query.Selection, query.TopK = selection, len(rows)
+		for _, row := range rows {
+			search.AddRows(selection, []termindex.RowID{termindex.NewRowID(0, row.GetPosition())})
+		}
+	}
 	expected := rows[random.IntN(len(rows))]
 	query.Vector = expected.GetVector()
 	result, _, err := search.FindHits(f.ctx, query)

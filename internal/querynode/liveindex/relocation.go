@@ -74,6 +74,7 @@ func (g *codebookLists) changeExtensions(request *extensionRequest) {
 	if g.viewLoaders.WaitForReaders(g.ctx) != nil {
 		return
 	}
+	previous.lists.StopLocating()
 	g.setWrittenLayers(next)
 	previous.lists.FreeLists(next.shared.ListCount())
 	g.settling = newRelocation(next, next, 0)

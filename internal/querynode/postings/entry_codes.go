@@ -54,7 +54,7 @@ func (l *Lists) NewEntryCodes() *EntryCodes {
 	return c
 }
 
-// getPlacementVersion changes whenever the first entry of a row may move to another list, or a slot may get other rows. It is 0 while rows cannot be located.
+// getPlacementVersion changes whenever rows that have moved are no longer found by Selection.hasDuplicates, or a slot may get other rows. It is 0 while rows cannot be located.
 func (l *Lists) getPlacementVersion() uint64 {
 	if version := l.placementVersion.Load(); l.canLocateRows() {
 		return version + 1
@@ -62,7 +62,7 @@ func (l *Lists) getPlacementVersion() uint64 {
 	return 0
 }
 
-// IsValid reports whether every row that has been added is still in its list. Once it is false, it stays so.
+// IsValid reports whether a Selection with the codes has every row that has been added. Once it is false, it stays so.
 func (c *EntryCodes) IsValid(l *Lists) bool { return c.placementVersion == l.getPlacementVersion() }
 
 // EstimateRewrittenShare returns the share of a sample of the lists whose codes no longer exclude entries.

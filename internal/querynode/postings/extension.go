@@ -16,17 +16,19 @@ import (
 // with l. Before they are searched, the caller must pass the rows of the other layers of l to their AddDuplicate.
 func (l *Lists) ChangeExtensions(codebook *ivf.Codebook, sharedLayerCount int) *Lists {
 	next := l.newLists(codebook, l.extensionLists[:codebook.ListLayers()[sharedLayerCount-1].ListCount()-len(l.baseLists)])
+	if l.settledLayerCount.Load() == 0 {
+		l.settlingID.Add(1)
+	}
 	if count := l.settledLayerCount.Load(); count == 0 || int(count) > sharedLayerCount {
 		l.settledLayerCount.Store(int32(sharedLayerCount))
 	}
-	l.placementVersion.Add(1)
 	return next
 }
 
 // FreeLists empties the lists from firstList on, once the running searches have ended. No later search or call of Add may need them.
 func (l *Lists) FreeLists(firstList int) {
 	l.readers.Defer(func() {
-		// The rows have new entries by now, which may have the same words in the locator.
+		// Rows of the lists that replace these may have the same words in the locator.
 		plan := rewritePlan{findRemovedRows: func(_ *list, rows []storedRow) []storedRow { return rows }, keepsLocations: true}
 		var rewrites []listRewrite
 		for index := firstList; index < l.codebook.ListCount(); index++ {
@@ -41,15 +43,27 @@ func (l *Lists) FreeLists(firstList int) {
 }
 
 // AddDuplicate is Add for a row that may have entries already. The lists must be unsettled.
+//
+// It leaves the locator to FinishSettling, and marks its lists, which a Selection then takes whole. Searches of the previous layers go on
+// meanwhile, and could not find a row at its new location.
 func (l *Lists) AddDuplicate(slot Slot, row *Row) {
-	l.Add(slot, row)
 	first, second := l.codebook.SplitEntry(row.List, row.Entry)
+	l.markDuplicates(l.getList(first.List))
+	if l.layout.linkSize > 0 {
+		l.markDuplicates(l.getList(second.List))
+	}
+	l.addRow(slot, row, nil)
+}
+
+func (l *Lists) markDuplicates(target *list) {
+	target.settlingID.Store(l.settlingID.Load())
 	l.listSetMutex.Lock()
 	defer l.listSetMutex.Unlock()
-	if l.listsWithDuplicates[l.getList(first.List)] = true; l.layout.linkSize > 0 {
-		l.listsWithDuplicates[l.getList(second.List)] = true
-	}
+	l.listsWithDuplicates[target] = true
 }
+
+// StopLocating must precede the first call of Add on the result of l.ChangeExtensions. The locator can then name lists that l lacks.
+func (l *Lists) StopLocating() { l.hasSuccessor.Store(true) }
 
 // ListedRow locates the entries of a row. SecondList equals List unless the codebook has second entries.
 type ListedRow struct {
@@ -134,6 +148,7 @@ func (l *Lists) FinishSettling(ctx context.Context, workers parallel.Workers) er
 		return err
 	}
 	clear(l.listsWithDuplicates)
+	l.placementVersion.Add(1)
 	l.settledLayerCount.Store(0)
 	l.releaseFreeMemory()
 	return nil

@@ -59,6 +59,8 @@ func (m *model) changeExtensions(sharedLayerCount int, addsLayer bool) {
 	}
 	m.lists, m.isUnsettled, m.sweep = previous.ChangeExtensions(m.codebook, sharedLayerCount), true, nil
 	m.moveRows(replacedRows, true)
+	require.False(m, m.lists.NewSearcher(nil).StartSelection().IsAll(), "unsettled lists cannot locate rows")
+	previous.StopLocating()
 	previous.FreeLists(shared.ListCount())
 }
 

@@ -35,18 +35,21 @@ func newMember(row reference, entry *ivf.ListEntry) member {
 }
 
 // Add adds row, whose position must be new to slot, to a group of its near-duplicates, or else gives it entries. It reads no vector.
-func (l *Lists) Add(slot Slot, row *Row) {
+func (l *Lists) Add(slot Slot, row *Row) { l.addRow(slot, row, &l.locator) }
+
+// addRow takes a nil locator for a row whose location must stay as it is.
+func (l *Lists) addRow(slot Slot, row *Row, locator *locator) {
 	first, second := l.codebook.SplitEntry(row.List, row.Entry)
 	added := newReference(slot, row.Position)
-	if isMember := l.addFirstEntry(added, &first); !isMember && l.layout.linkSize > 0 {
+	if isMember := l.addFirstEntry(added, &first, locator); !isMember && l.layout.linkSize > 0 {
 		target := l.getList(second.List)
 		target.mutex.Lock()
 		defer target.mutex.Unlock()
-		l.locator.setLocation(added, true, l.appendEntry(target, added, &second, 0))
+		locator.setLocation(added, true, l.appendEntry(target, added, &second, 0))
 	}
 }
 
-func (l *Lists) addFirstEntry(row reference, entry *ivf.ListEntry) (isMember bool) {
+func (l *Lists) addFirstEntry(row reference, entry *ivf.ListEntry, locator *locator) (isMember bool) {
 	target, buffers := l.getList(entry.List), l.buffers.Get().(*entryBuffers)
 	defer l.buffers.Put(buffers)
 	target.mutex.Lock()
@@ -54,10 +57,10 @@ func (l *Lists) addFirstEntry(row reference, entry *ivf.ListEntry) (isMember boo
 	l.countRows(target, 1)
 	index, separation := l.findNearDuplicate(target.state.Load(), entry, buffers)
 	if index < 0 {
-		l.locator.setLocation(row, false, l.appendEntry(target, row, entry, 0))
+		locator.setLocation(row, false, l.appendEntry(target, row, entry, 0))
 		return false
 	}
-	l.joinGroup(target, index, newMember(row, entry), separation, buffers)
+	l.joinGroup(target, index, newMember(row, entry), separation, buffers, locator)
 	return true
 }
 
@@ -103,7 +106,7 @@ func (l *Lists) findNearDuplicate(state *listState, entry *ivf.ListEntry, buffer
 // joinGroup adds a member to the entry at index, which becomes that of a group if it is a row's. The caller holds the list's mutex.
 //
 // A search that has read the entry as a row's began before this call, so its views lack the new member.
-func (l *Lists) joinGroup(target *list, index int, added member, separation float32, buffers *entryBuffers) {
+func (l *Lists) joinGroup(target *list, index int, added member, separation float32, buffers *entryBuffers, locator *locator) {
 	state, entry := target.state.Load(), buffers.stored
 	named := l.layout.getReference(state, index)
 	if !named.isGroup() {
@@ -115,14 +118,14 @@ func (l *Lists) joinGroup(target *list, index int, added member, separation floa
 		g.first.Store(uint64(newLocation(target, state, index)))
 		g.second.Store(uint64(noLocation))
 		g.members.Store(l.groups.newMemberTable([]member{newMember(named, entry)}, 1))
-		l.locator.setGroup(named, id)
+		locator.setGroup(named, id)
 		named = newGroupReference(id, false)
 		l.layout.getListRecord(state, index).storeReference(named)
 	}
 	id := named.getGroupID()
 	g := l.groups.getGroup(id)
 	memberCount := l.addMember(id, added)
-	l.locator.setGroup(added.row, id)
+	locator.setGroup(added.row, id)
 	g.radius.Store(uint32(max(g.getRadius(), ivf.NewGroupRadius(separation))))
 	radius, storedRadius := g.getEntryRadius(), l.layout.getListRadius(state, index)
 	isWider := radius > *storedRadius

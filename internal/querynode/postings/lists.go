@@ -55,6 +55,8 @@ type Row struct {
 
 // list is one inverted list. Readers take no lock: they load the state, then its entry count.
 type list struct {
+	// settlingID is that of the storage when the list last received a duplicate.
+	settlingID atomic.Uint64
 	// mutex serializes the writers. rewriteMutex is held from the snapshot of a rewrite until it has replaced the state.
 	mutex, rewriteMutex sync.Mutex
 	state               atomic.Pointer[listState]
@@ -79,6 +81,7 @@ type Lists struct {
 	codebook *ivf.Codebook
 	// extensionLists follow the base's.
 	extensionLists []*list
+	hasSuccessor   atomic.Bool
 	comparer       *ivf.Comparer
 	// buffers holds *entryBuffers.
 	buffers sync.Pool
@@ -105,7 +108,9 @@ type storage struct {
 
 	// settledLayerCount is 0 if the lists are settled. Otherwise every row is where that many layers, or more, put it.
 	settledLayerCount atomic.Int32
-	// placementVersion counts the changes of the extensions, and the allocations of slots.
+	// settlingID counts the times that the lists have become unsettled.
+	settlingID atomic.Uint64
+	// placementVersion counts the times that they have been settled, and the allocations of slots.
 	placementVersion                           atomic.Uint64
 	listSetMutex                               sync.Mutex
 	listsWithDuplicates, listsWithStaleEntries map[*list]bool

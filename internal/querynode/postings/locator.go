@@ -42,7 +42,7 @@ const (
 func packGroup(id groupID) locatorWord { return groupWordFlag | locatorWord(id) }
 
 // locator maps the position of a row to its entries, or to its group, so that a filtered search can scan only the entries of its matches.
-// Readers take no lock. A row that has several copies in unsettled lists has the word of one of them.
+// Readers take no lock. It does not describe the lists that have received duplicates, until they are settled.
 type locator struct {
 	// indexBitCount is at least 6, so a word keeps the index of an entry in its page.
 	indexBitCount uint
@@ -210,12 +210,18 @@ func (l *locator) appendWords(words []locatorWord, slots []Slot, rows []terminde
 	}
 	return words
 }
+
+// setLocation and setGroup do nothing on a nil locator.
 func (l *locator) setLocation(row reference, isSecond bool, at location) {
-	l.replaceWord(row, isSecond, noWord, l.packLocation(at), true)
+	if l != nil {
+		l.replaceWord(row, isSecond, noWord, l.packLocation(at), true)
+	}
 }
 
 func (l *locator) setGroup(row reference, id groupID) {
-	l.replaceWord(row, false, noWord, packGroup(id), true)
+	if l != nil {
+		l.replaceWord(row, false, noWord, packGroup(id), true)
+	}
 }
 
 // replaceWord sets a word of row to next, if it is previous or isForced is set.

@@ -7,11 +7,13 @@ import (
 )
 
 // Selection is the entries that a filtered search scans. It holds a superset of the rows that were added: all members of their groups,
-// the whole of a list that a sweep has just rewritten, and everything while the lists are unsettled.
+// the whole of a list that a sweep has just rewritten, and the whole of an unsettled list with duplicates.
 type Selection struct {
 	lists *Lists
 	// isAll is set if the locator cannot describe the lists.
 	isAll bool
+	// settlingID is 0 if the lists were settled before the first row was located.
+	settlingID uint64
 	// heads is indexed by list. An element is 0, or 1 more than the index in entries of the list's last one.
 	heads         []uint32
 	entries       []selectedEntry
@@ -45,12 +47,15 @@ func (s *Searcher) StartSelection() *Selection {
 	}
 	selection.entries, selection.selectedLists, selection.groupIDs = selection.entries[:0], selection.selectedLists[:0], selection.groupIDs[:0]
 	selection.isAll, selection.codes, selection.codedLists = !lists.canLocateRows(), nil, nil
+	if selection.settlingID = 0; lists.settledLayerCount.Load() > 0 {
+		selection.settlingID = lists.settlingID.Load()
+	}
 	return selection
 }
 
 // canLocateRows must be true both before and after reads of the locator, because the extensions may change meanwhile.
 func (l *Lists) canLocateRows() bool {
-	return l.settledLayerCount.Load() == 0 && l.locator.canLocate(l.codebook.ListCount())
+	return !l.hasSuccessor.Load() && l.locator.canLocate(l.codebook.ListCount())
 }
 
 // AddRows selects rows, which may be dead. slots is indexed by shard. Ascending rows are fastest.
@@ -105,13 +110,17 @@ func (s *Selection) AddCodes(codes *EntryCodes, accepted CodeSet, bitmap []uint6
 	s.codes, s.codedLists = codes, bitmap
 }
 
+func (s *Selection) hasDuplicates(list uint32) bool {
+	return s.settlingID > 0 && s.lists.getList(list).settlingID.Load() >= s.settlingID
+}
+
 func (s *Selection) hasCodedList(list uint32) bool {
 	return s.codes != nil && s.codedLists[list/64]>>(list%64)&1 != 0
 }
 
 // HasList reports whether a search must scan list.
 func (s *Selection) HasList(list uint32) bool {
-	return s.isAll || s.heads[list] != 0 || s.hasCodedList(list)
+	return s.isAll || s.heads[list] != 0 || s.hasCodedList(list) || s.hasDuplicates(list)
 }
 
 // IsAll reports whether the selection is everything, whichever rows are added.
@@ -119,6 +128,9 @@ func (s *Selection) IsAll() bool { return s.isAll }
 
 // restrictMasks takes a word for each page of list, and clears the bits of the entries that are not selected.
 func (s *Selection) restrictMasks(list uint32, generation uint32, masks []uint64) {
+	if s.hasDuplicates(list) {
+		return
+	}
 	var buffer [maxComparedPageCount]uint64
 	// The locator keeps only the low bits of an index, so the selection repeats after period pages.
 	period := 1 << s.lists.locator.indexBitCount / pageRowCount
