@@ -17,10 +17,12 @@ type precision struct {
 
 // roundValues rounds to the nearest value, and ties to even.
 func (p precision) roundValues(values []float32) {
-	mask := uint32(1)<<p.droppedBitCount - 1
+	// The bits of a magnitude are ordered like its value.
+	minNormalBits, shift := math.Float32bits(float32(p.minNormal)), p.droppedBitCount%32
+	mask := uint32(1)<<shift - 1
 	for index, value := range values {
-		if bits := math.Float32bits(value); math.Abs(float64(value)) >= p.minNormal {
-			values[index] = math.Float32frombits((bits + mask/2 + bits>>p.droppedBitCount&1) &^ mask)
+		if bits := math.Float32bits(value); bits&math.MaxInt32 >= minNormalBits {
+			values[index] = math.Float32frombits((bits + mask/2 + bits>>shift&1) &^ mask)
 		} else {
 			values[index] = float32(math.RoundToEven(float64(value)/p.subnormalStep) * p.subnormalStep)
 		}

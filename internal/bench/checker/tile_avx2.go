@@ -39,3 +39,18 @@ func multiplyTile(output *tile, rows []float32, components [][panelWidth]float32
 	*castRegisters(&output[2]), *castRegisters(&output[3]) = panelRegisters{low2, high2}, panelRegisters{low3, high3}
 	archsimd.ClearAVXUpperBits()
 }
+
+func computeDotProduct(first, second []float32) float64 {
+	if !archsimd.X86.AVX2() || len(first)%4 != 0 {
+		return computeDotProductPortable(first, second)
+	}
+	var lanes archsimd.Float64x4
+	for ; len(first) >= 4 && len(second) >= 4; first, second = first[4:], second[4:] {
+		left, right := archsimd.LoadFloat32x4((*[4]float32)(first)), archsimd.LoadFloat32x4((*[4]float32)(second))
+		lanes = lanes.Add(left.ConvertToFloat64().Mul(right.ConvertToFloat64()))
+	}
+	var sums [4]float64
+	lanes.Store(&sums)
+	archsimd.ClearAVXUpperBits()
+	return sums[0] + sums[1] + sums[2] + sums[3]
+}

@@ -3,3 +3,7 @@
 package checker
 
 var multiplyTile = multiplyTilePortable
+
+func computeDotProduct(first, second []float32) float64 {
+	return computeDotProductPortable(first, second)
+}

@@ -150,13 +150,27 @@ func sumSquares(values []float32) float64 {
 // transformBlock applies the Walsh-Hadamard transform to block, whose length is a power of two, and multiplies it by scale.
 func transformBlock(block []float32, scale float32) {
 	stride := 1
+	if len(block) >= 16 {
+		// The loop below would spend the first two passes mostly on slicing.
+		for rest := block; len(rest) >= 16; rest = rest[16:] {
+			v := (*[16]float32)(rest)
+			a0, a1, a2, a3 := transformFour(v[0], v[1], v[2], v[3])
+			b0, b1, b2, b3 := transformFour(v[4], v[5], v[6], v[7])
+			c0, c1, c2, c3 := transformFour(v[8], v[9], v[10], v[11])
+			d0, d1, d2, d3 := transformFour(v[12], v[13], v[14], v[15])
+			v[0], v[4], v[8], v[12] = transformFour(a0, b0, c0, d0)
+			v[1], v[5], v[9], v[13] = transformFour(a1, b1, c1, d1)
+			v[2], v[6], v[10], v[14] = transformFour(a2, b2, c2, d2)
+			v[3], v[7], v[11], v[15] = transformFour(a3, b3, c3, d3)
+		}
+		stride = 16
+	}
 	for ; 4*stride <= len(block); stride *= 4 {
 		for rest := block; len(rest) > 0; rest = rest[4*stride:] {
 			first := rest[:stride]
 			second, third, fourth := rest[stride:][:len(first)], rest[2*stride:][:len(first)], rest[3*stride:][:len(first)]
 			for index := range first {
-				a, b, c, d := first[index]+second[index], first[index]-second[index], third[index]+fourth[index], third[index]-fourth[index]
-				first[index], second[index], third[index], fourth[index] = a+c, b+d, a-c, b-d
+				first[index], second[index], third[index], fourth[index] = transformFour(first[index], second[index], third[index], fourth[index])
 			}
 		}
 	}
@@ -166,6 +180,11 @@ func transformBlock(block []float32, scale float32) {
 	for index := range block {
 		block[index] *= scale
 	}
+}
+
+func transformFour(first, second, third, fourth float32) (_, _, _, _ float32) {
+	a, b, c, d := first+second, first-second, third+fourth, third-fourth
+	return a + c, b + d, a - c, b - d
 }
 
 func (g *Generator) getStream(kind, index uint64) uint64 {
