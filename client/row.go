@@ -28,6 +28,8 @@ type insertEncoder struct {
 	messages      []veclogv1.Row
 	pointers      []*veclogv1.Row
 	packedVectors []byte
+	// encodedAttributes holds the attributes fields that the messages carry as unknown fields.
+	encodedAttributes []byte
 	// packedType is the argument of the request's latest packVectors.
 	packedType *vectortype.Type
 }
@@ -36,18 +38,35 @@ var insertEncoders = sync.Pool{New: func() any { return new(insertEncoder) }}
 
 // encodeRequest returns a request that is valid until release.
 func (e *insertEncoder) encodeRequest(collection string, rows []Row) (*veclogv1.InsertRequest, *Error) {
-	e.packedType = nil
+	e.packedType, e.encodedAttributes = nil, e.encodedAttributes[:0]
 	e.messages, e.pointers = slices.Grow(e.messages[:0], len(rows))[:len(rows)], e.pointers[:0]
 	for index, row := range rows {
-		object, err := attributes.FromMap(row.Attributes)
-		if err != nil {
+		message := &e.messages[index]
+		if err := e.setAttributes(message, row.Attributes); err != nil {
 			return nil, newInvalidArgumentError("rows[%d].%v", index, err)
 		}
-		message := &e.messages[index]
-		message.Key, message.Vector, message.Attributes, message.ExactIntegers = row.Key, row.Vector, object.Values, object.ExactIntegers
+		message.Key, message.Vector = row.Key, row.Vector
 		e.pointers = append(e.pointers, message)
 	}
 	return &veclogv1.InsertRequest{Collection: collection, Rows: e.pointers}, nil
+}
+
+// rowAttributesFieldNumber is that of Row.attributes in veclog.proto.
+const rowAttributesFieldNumber = 3
+
+// setAttributes takes an empty message. Marshaling copies an unknown field, so the usual values need no Struct.
+func (e *insertEncoder) setAttributes(message *veclogv1.Row, values map[string]any) error {
+	if len(values) == 0 {
+		return nil
+	}
+	if encoded, isAccepted := attributes.AppendFlatMap(e.encodedAttributes, values, rowAttributesFieldNumber); isAccepted {
+		message.ProtoReflect().SetUnknown(encoded[len(e.encodedAttributes):])
+		e.encodedAttributes = encoded
+		return nil
+	}
+	object, err := attributes.FromMap(values)
+	message.Attributes, message.ExactIntegers = object.Values, object.ExactIntegers
+	return err
 }
 
 // packVectors moves the vectors of request, which encodeRequest has built from rows, to PackedVectors, in the type of the
@@ -84,7 +103,7 @@ func canPackVectors(rows []Row, vectorType vectortype.Type) bool {
 }
 
 func (e *insertEncoder) release() {
-	if cap(e.packedVectors) <= maxPooledRequestSize && len(e.messages) <= MaxRowCount {
+	if cap(e.packedVectors)+cap(e.encodedAttributes) <= maxPooledRequestSize && len(e.messages) <= MaxRowCount {
 		clear(e.messages)
 		insertEncoders.Put(e)
 	}

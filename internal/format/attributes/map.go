@@ -67,14 +67,6 @@ func convertGoValue(value any, depth int) (node, error) {
 	case map[string]any:
 		object, err := convertGoMap(typed, depth+1)
 		return object.buildNode(), err
-	case []string:
-		if depth < MaxDepth {
-			return newStringListNode(typed), nil
-		}
-	case []any:
-		if texts, isStringList := assertStrings(make([]string, 0, 64), typed); isStringList && depth < MaxDepth {
-			return newStringListNode(texts), nil
-		}
 	case json.Number:
 		number, err := ParseNumber(string(typed))
 		if err != nil {
@@ -92,34 +84,9 @@ func convertGoValue(value any, depth int) (node, error) {
 		return node{value: structpb.NewNumberValue(seconds)}, nil
 	case []byte:
 		return node{value: structpb.NewStringValue(base64.StdEncoding.EncodeToString(typed))}, nil
+	default:
+		return convertByKind(reflect.ValueOf(value), depth)
 	}
-	return convertByKind(reflect.ValueOf(value), depth)
-}
-
-// assertStrings appends the elements of list to texts, if all are strings.
-func assertStrings(texts []string, list []any) (_ []string, isStringList bool) {
-	for _, element := range list {
-		text, isString := element.(string)
-		if !isString {
-			return nil, false
-		}
-		texts = append(texts, text)
-	}
-	return texts, true
-}
-
-// newStringListNode allocates all elements together, because a row can have dozens of keywords.
-func newStringListNode(texts []string) node {
-	elements := make([]struct {
-		value structpb.Value
-		kind  structpb.Value_StringValue
-	}, len(texts))
-	values := make([]*structpb.Value, len(texts))
-	for index, text := range texts {
-		element := &elements[index]
-		element.kind.StringValue, element.value.Kind, values[index] = text, &element.kind, &element.value
-	}
-	return node{value: structpb.NewListValue(&structpb.ListValue{Values: values})}
 }
 
 func convertRawMessage(message json.RawMessage, depth int) (node, error) {

@@ -2,7 +2,6 @@ package attributes
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -148,7 +147,7 @@ func (w *structWriter) appendValue(number protowire.Number, value Value) {
 		w.buffer = appendInteger(w.buffer, value)
 		w.endField(digitsStart)
 	default:
-		w.buffer = protowire.AppendFixed64(protowire.AppendTag(w.buffer, numberField, protowire.Fixed64Type), math.Float64bits(value.Number().Rounded))
+		w.appendDouble(value.Number().Rounded)
 	}
 	w.endField(start)
 }
