@@ -195,6 +195,8 @@ Entries about single bugs have [their own index](bugs/README.md).
 |---|---|---|
 | [measurement-history](measurement-history.md) | The single runs behind the manual's figures | Current |
 | [marketplace-time](marketplace-time.md) | Where the time goes in the main job, beside the hardware's limit | Current |
+| [fresh-machine-tail](fresh-machine-tail.md) | The cause of a fresh machine's acknowledgement p99, and uploads that yield sooner | Current |
+| [write-path-cpu](write-path-cpu.md) | Side sockets, transcoded attributes, and the designs that were not built | Current |
 | [cost-of-the-loss-fixes](cost-of-the-loss-fixes.md) | The main job before and after the fixes of losses and wrong answers | Current |
 | [marketplace-baselines](marketplace-baselines.md) | The marketplace workload, and the search and filter costs of 362a797c | Current |
 | [baseline](baseline.md) | The first working version, e424568 | Current |
@@ -209,7 +211,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [production-disk](production-disk.md) | Merges and discards under that load | Current |
 | [production-latency](production-latency.md) | Its tail latency, CPU time and memory | Current |
 | [background-load](background-load.md) | Its stalls on a fresh machine | Current |
-| [slow-disk-periods](slow-disk-periods.md) | Seals that wait out a slow disk | Current |
+| [slow-disk-periods](slow-disk-periods.md) | Seals that wait out a slow disk | Current, and extended by [fresh-machine-tail](fresh-machine-tail.md) |
 | [scale-one-machine](scale-one-machine.md) | 100 processes and 10,000 connections | Current |
 | [scale-out](scale-out.md) | Scale-out, and 2 billion rows | Current |
 | [separate-machine-faults](separate-machine-faults.md) | Power loss and partitions on VMs | Current |

@@ -22,4 +22,4 @@ veclog bench production --category-filters --filtered-search-fraction 0.5 --new-
 a measurement of the codebook's fit, repeated samples and stricter rescoring. The first of these can fall into a run of 30 s that follows its preload, so the lasting cost may be lower.
 
 In `peak-768`, each run of the later build had a higher findable and acknowledgement p99 than the run before it, although the ranges overlap and the CPU time did not rise.
-Its runs also waited longer for the disk. A run with the order reversed would tell the build from the disk's state.
+Its runs also waited longer for the disk. [Runs in the reverse order](fresh-machine-tail.md) showed that the disk's state was the cause.

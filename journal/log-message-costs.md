@@ -79,7 +79,7 @@ log and query node listed all manifests again, up to 20 times a second. Results 
 | Subscriptions on followers (7c14664) | 3.28 at 15.4 ms | 4.20 at 8.8 ms | 4.46 at 5.2 ms |
 
 - **Framed TCP** used less CPU in each round, but also ran at a higher latency; one pair on a quiet machine gave 3.99 against
-  4.22 cores. That does not pay for a second port outside the identity checks and the network fault rules.
+  4.22 cores. That does not pay for a second port outside the identity checks and the network fault rules. [Side sockets](write-path-cpu.md) later avoided both.
 - **Subscriptions on followers** save nothing while leaders are spread evenly, since every node serves the same share either
   way, and they need immediate commit notices.
 

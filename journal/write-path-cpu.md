@@ -1,0 +1,77 @@
+# The write path's CPU time with an index and keywords
+
+## Problem
+
+The target was 0.7 times the CPU time per row of 362a797c. **It is missed:** rows with 40 keywords take 0.87 times as much, and plain rows 0.98 times.
+The new term index and the groups of near-duplicates added work on the query nodes in the same period.
+
+All figures are µs of CPU time per row, summed over the nodes of a role, at 40,000 rows/s on fresh 32-vCPU VMs (Zen 3). The runs alternated.
+
+```sh
+flags="--searches-per-s 0 --probes-per-s 0 --filtered-search-fraction 0 --preload-rows 500000 --duration 15s --server-binary SERVER"
+veclog bench production $flags
+veclog bench marketplace $flags --drift-fraction 0 --new-keys=false
+```
+
+| | `production`, 362a797c | `production`, 96b9f276 | `marketplace`, 362a797c | `marketplace`, 96b9f276 |
+|---|---|---|---|---|
+| Gateway | 29, 27, 28 | 24, 25, 25 | 50, 48, 53 | 35, 26, 36 |
+| Three log nodes | 73, 68, 67 | 58, 60, 60 | 64, 62, 67 | 61, 52, 64 |
+| Two query nodes | 92, 85, 87 | 93, 96, 96 | 109, 125, 140 | 101, 85, 102 |
+| Flush nodes | 31, 29, 31 | 28, 28, 29 | 29, 29, 33 | 29, 24, 29 |
+| **All, with meta nodes** | **236, 219, 223** | **214, 219, 220** | **262, 275, 305** | **238, 197, 242** |
+
+The runs begin just after the index is built, so the query nodes' figures include some of its calibration.
+
+**Roofline.** We estimate 19 µs for moving the bytes, 16 for one index entry and two insertions, and 27 for the 24 messages and three syncs of every 3 ms: 62 in all.
+The profile is flat. Without an index, switches and wake-ups in the kernel are 18% of the machine's samples, copies 10%, and no other function exceeds 2%.
+
+## Kept
+
+| Change | Gain by itself |
+|---|---|
+| The gateway **transcodes attributes** from the wire format, without building a `Struct` | For a row with 40 keywords, 2 allocations instead of 106. `BenchmarkDecodeInsert` on a busy machine: 8.0, 5.1 and 6.4 µs for 17, 30 and 41. It is most of the gateway's gain in `marketplace` |
+| **Side sockets** for appends, replication and subscriptions (252dcd97) | `peak-768` without searches: 158, 146 and 142 for 201, 165 and 164, where the 201 was the VM's first run. Log nodes: 65, 61 and 56 for 76, 67 and 69 |
+
+The transcoder accepts only the form that protobuf libraries write. Anything else, including every invalid value, still takes the general decoder, so the errors have one source. A fuzz test compares the two.
+
+[Framed TCP](log-message-costs.md) had been rejected, because it needed a second port outside the identity checks and the fault rules. A side socket uses the same port, dialer and TLS, and belongs to
+an ordinary gRPC call, which checks the identity and ends it. It saves two goroutine switches and three copies for each message. The costs:
+
+- Each stream has a second connection, and takes one more round trip to open.
+- The kernel's buffers replace gRPC's window. A receiver that reads nothing for 2 s while they are full loses its stream, as a paused node always did.
+- A link through a [relay](broken-links.md), and one to an older node, keeps plain gRPC.
+
+On four shared and saturated cores the same change showed no gain (176 for 175), because slower rounds make larger batches.
+
+## Measured and not kept
+
+`peak-768` without searches, before the side sockets. Each figure is one run of 30 s on one VM. The frame interval was a one-line change, and the group count is `--log-group-count`.
+
+| Frames | Log groups | All nodes | Log nodes | Acknowledgement p50 / p99 without a slow disk, ms |
+|---|---|---|---|---|
+| **3 ms** | **12** | 165, 157 | 72, 69 | 7.1 / 13, 6.7 / 12 |
+| 6 ms | 12 | 143 | 56 | 9.7 / 16 |
+| 3 ms | 3 | 148, 154 | 60, 63 | 6.6 / 12 |
+| 6 ms | 3 | 132 | 49 | 9.6 / about 16 |
+| 3 ms | 1 | 124 | 42 | 8.0 / 15 |
+
+Longer frames save 11% for 40% more latency, and cost callers that wait for each write as much throughput. One leader saves 23%, but one link would then send five copies of every row.
+Three groups save 6%, but a collection could never spread over more than three leaders. Moving all leaders to one node while its link has room would get most of the 23%, and is the best next step.
+
+## Not built: one index entry for each row
+
+Both query replicas and the flush node encode each row, for 8-13 µs each. These are estimates from that profile.
+
+| Design | Why not |
+|---|---|
+| The gateway sends the entry with the row, and names its codebook | It saves at most two encodings, or 10%. It adds about 100 bytes to each of three WALs, whose disk [sets the p99](fresh-machine-tail.md), and 1 ms to a request of 100 rows. Query nodes would still transform the rows that an extension may take, and gateways would need every codebook |
+| The gateway sends only the list | The transformation is half of an encoding, and would run four times instead of three |
+| Batches across records | A response's 40 records are already encoded in a row, with the projection in the cache. With AVX2, its product needs as many cycles for multiplications as for loads |
+
+## The generator
+
+The generator takes 70-87 µs a row in these `marketplace` runs. Half of that is the Go client, and a third is the rows' vectors and attributes.
+An AVX2 dot product, unrolled Hadamard passes and integer comparisons in the rounding keep every bit, and take `BenchmarkMarketplaceRow` from 22.9, 22.9 and 20.9 µs to 20.0, 18.6 and 17.4 on a busy machine.
+In the client, allocating a list of strings in one piece did not show in the generator's total, and was replaced. The client now writes flat attributes straight to the wire format:
+`BenchmarkEncodeAttributes` takes 2.6, 3.0 and 3.2 µs a row for 9.2, 8.7 and 8.7, and no allocation for 95. These changes followed the runs above, and were not measured on a whole machine.
