@@ -57,6 +57,7 @@ type codebookLists struct {
 	cancel      context.CancelFunc
 	tasks       sync.WaitGroup
 	querySample querySample
+	rowNorms    rowNorms
 
 	// Only maintainLists uses these fields.
 	previousRowCount int64
@@ -82,6 +83,7 @@ func (g *codebookLists) start() {
 	g.tasks.Go(g.followDrift)
 	g.tasks.Go(g.maintainCalibrations)
 	g.tasks.Go(g.maintainFit)
+	g.tasks.Go(g.sampleRowNorms)
 }
 
 func (g *codebookLists) stop() {

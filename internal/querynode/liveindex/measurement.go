@@ -84,6 +84,7 @@ func (g *codebookLists) runMeasuredSearches(ctx context.Context, shardIndexes []
 		}
 		buffers := layers.searchers.Get()
 		defer layers.returnSearcher(buffers)
+		buffers.SetUnitRows(g.rowNorms.hasOnlyUnitRows())
 		buffers.runBlocking = func(read func()) { read() }
 		for index := start; index < end; index++ {
 			if err := buffers.guardReads(views.slots, func() error { return search(buffers.Searcher, views.slots, index) }); err != nil {

@@ -11,18 +11,22 @@ import (
 // maxPlannedListCount limits a querypb.ProbeSet to 32 KiB. Each node orders any further lists itself.
 const maxPlannedListCount = 4096
 
-// estimateVersion changes with the meaning of an estimate, so that no node follows the probe set of a release with another.
-const estimateVersion = 5
+// An estimate version changes with the meaning of an estimate, so that no node follows a probe set with another.
+const estimateVersion, unitRowEstimateVersion = 5, 6
 
-func (l *layerSet) listIDs() []uint64 {
-	return slices.Concat([]uint64{l.id}, l.extensionIDs, []uint64{estimateVersion})
+func (s *Search) listIDs() []uint64 {
+	version := uint64(estimateVersion)
+	if s.hasUnitRows {
+		version = unitRowEstimateVersion
+	}
+	return slices.Concat([]uint64{s.layers.id}, s.layers.extensionIDs, []uint64{version})
 }
 
 // ExportProbeSet returns the probe set with which other nodes repeat the extent of the latest result.
 func (s *Search) ExportProbeSet() *querypb.ProbeSet {
 	extent, route := s.searcher.GetExtent(), s.searcher.GetRoute(maxPlannedListCount)
 	probeSet := &querypb.ProbeSet{
-		CodebookIds: s.layers.listIDs(), ProbeCounts: []uint32{uint32(extent.ProbeCount)}, MaxEstimates: []float32{extent.MaxEstimate}, ScanSlack: extent.ScanSlack,
+		CodebookIds: s.listIDs(), ProbeCounts: []uint32{uint32(extent.ProbeCount)}, MaxEstimates: []float32{extent.MaxEstimate}, ScanSlack: extent.ScanSlack,
 		Lists: make([]uint32, len(route.Probes)), ListDistances: make([]float32, len(route.Probes)),
 	}
 	for index, probe := range route.Probes {
@@ -36,7 +40,7 @@ func (s *Search) ExportProbeSet() *querypb.ProbeSet {
 
 // ImportProbeSet makes query follow probeSet, unless that is nil or belongs to another codebook.
 func (s *Search) ImportProbeSet(probeSet *querypb.ProbeSet, query *postings.Query) {
-	if probeSet == nil || !slices.Equal(probeSet.CodebookIds, s.layers.listIDs()) {
+	if probeSet == nil || !slices.Equal(probeSet.CodebookIds, s.listIDs()) {
 		return
 	}
 	query.Route = ivf.Route{Probes: make([]ivf.Probe, len(probeSet.Lists)), OwnEntry: probeSet.OwnEntry}

@@ -40,6 +40,7 @@ type Search struct {
 	shardCount   int
 	liveRowCount int64
 	isCovered    bool
+	hasUnitRows  bool
 	// counted is the latest result, whose counts work and the metrics include.
 	counted postings.Result
 	work    Work
@@ -87,9 +88,11 @@ func (c *Collection) BeginSearch(targetRecall float64, runBlocking func(func()))
 			loadEpoch := g.viewLoaders.BeginRead()
 			layers := g.getLayers()
 			buffers := layers.searchers.Get()
+			hasUnitRows := targetRecall <= maxUnitRowTargetRecall && g.rowNorms.hasOnlyUnitRows()
+			buffers.SetUnitRows(hasUnitRows)
 			buffers.runBlocking = runBlocking
 			return &Search{
-				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, metadata: metadata, isCovered: true,
+				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, metadata: metadata, isCovered: true, hasUnitRows: hasUnitRows,
 			}
 		}
 	}

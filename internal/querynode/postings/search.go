@@ -98,6 +98,11 @@ func (l *Lists) NewSearcher(computeDistances DistanceFunc) *Searcher {
 	return s
 }
 
+// SetUnitRows is ivf.Query.SetUnitRows for the next searches. A Route must come from a searcher with the same setting.
+func (s *Searcher) SetUnitRows(hasUnitRows bool) {
+	s.finder.refiner.scanner.query.SetUnitRows(hasUnitRows)
+}
+
 // GetByteCount returns the memory of the buffers that grow with a search.
 func (s *Searcher) GetByteCount() int {
 	refiner := &s.finder.refiner

@@ -14,6 +14,8 @@ const (
 	// A query is remote if its dot product with its own centroid is below maxRemoteDotShare of a usual row's.
 	maxRemoteDotShare   = 0.55
 	remoteMagnification = 5
+	// maxUnitError allows for the rounding of a unit vector to a stored type. It adds a fifth of the usual error of an estimate at most.
+	maxUnitError = 0.005
 )
 
 // SetErrorMargin sets the number of standard errors by which the estimates after the next Prepare are too low. It is 0 at first,
@@ -22,6 +24,16 @@ func (q *Query) SetErrorMargin(errorMargin float64) { q.errorMargin = errorMargi
 
 // GetErrorMargin returns the argument of SetErrorMargin.
 func (q *Query) GetErrorMargin() float64 { return q.errorMargin }
+
+// SetUnitRows declares from the next Prepare on whether all rows have a norm of 1. That lets L2 magnify a remote query, as Cosine does.
+// Its estimates for a shorter row are then too high.
+func (q *Query) SetUnitRows(hasUnitRows bool) { q.hasUnitRows = hasUnitRows }
+
+// IsUnitSquaredNorm reports whether a row with squaredNorm agrees with SetUnitRows.
+func IsUnitSquaredNorm(squaredNorm float64) bool { return math.Abs(squaredNorm-1) <= maxUnitError }
+
+// IsUnitRow is IsUnitSquaredNorm for the latest row.
+func (e *Encoder) IsUnitRow() bool { return e.layers[0].router.isUnitVector }
 
 // computeSquaredResidual returns the squared norm of the head's residual from a node with score, which is estimated with table.
 func (s *scorer) computeSquaredResidual(table *table, score float64) float64 {
@@ -52,18 +64,18 @@ func (s *scorer) computeUsualCodeError(index uint32) float64 {
 
 // chooseMagnification takes the list of the scorer's vector, and returns 1 unless that vector is a remote query.
 //
-// Under Cosine all rows have a norm of 1, so any multiple m of the query ranks them alike. The errors are then proportional to the
+// If all rows have a norm of 1, any multiple m of the query ranks them alike. The errors are then proportional to the
 // query's distance from centroid/m. For a query far from all rows, such as a text among images, that is least for an m far above 1.
 // The result depends only on the vector and list, so that the distances of a Route mean the same on every node.
-func (s *scorer) chooseMagnification(list uint32) float64 {
-	if s.book.space.Metric != vector.Cosine {
+func (s *scorer) chooseMagnification(list uint32, hasUnitRows bool) float64 {
+	if metric := s.book.space.Metric; metric != vector.Cosine && (metric != vector.L2 || !hasUnitRows || !s.isUnitVector) {
 		return 1
 	}
 	index := s.book.getListNode(list)
-	radius := float64(s.book.nodes[index].radius)
+	radius, squaredUnit := float64(s.book.nodes[index].radius), s.distanceUnit/s.book.getDistanceScale()
 	// This is the law of cosines, for a centroid whose squared norm is 1 less its squared radius.
-	dot := 1 - float64((s.computePathScore(index)+float64(radius*radius))*s.distanceUnit)
-	if usualSquaredNorm := 1 - float64(2*s.book.meanSquaredListRadius*s.distanceUnit); dot < maxRemoteDotShare*usualSquaredNorm {
+	dot := 1 - float64((s.computePathScore(index)+float64(radius*radius))*squaredUnit/2)
+	if usualSquaredNorm := 1 - float64(s.book.meanSquaredListRadius*squaredUnit); dot < maxRemoteDotShare*usualSquaredNorm {
 		return remoteMagnification
 	}
 	return 1

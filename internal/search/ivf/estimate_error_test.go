@@ -3,6 +3,7 @@ package ivf
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 func (i *testIndex) listErrors(rows, queries [][]float32, errorMargin float64) (errors []float64) {
 	query := i.book.NewQuery()
 	query.SetErrorMargin(errorMargin)
+	query.SetUnitRows(IsUnitSquaredNorm(vector.ComputeWideSquaredNorm(rows[0])))
 	for _, values := range queries {
 		query.Prepare(values)
 		for _, estimate := range i.scanLists(query, query.GetProbes(30)) {
@@ -51,14 +53,19 @@ func TestRemoteQueriesHaveSmallerErrorsWithAnErrorMargin(t *testing.T) {
 	for _, query := range queries {
 		query[0], query[1] = 0, 2
 	}
-	index := buildIndex(trainCodebook(t, vector.Cosine, rows, 200), rows)
-	require.Positive(t, index.book.SketchSize())
-	computeError := func(errorMargin float64) float64 {
-		errors, sum := index.listErrors(rows, queries, errorMargin), 0.0
-		for _, value := range errors {
-			sum += value * value
-		}
-		return math.Sqrt(sum / float64(len(errors)))
+	for _, values := range slices.Concat(rows, queries) {
+		scaleRow(values, 1/computeWideNorm(values))
 	}
-	require.Less(t, computeError(0.001), 0.8*computeError(0))
+	for _, metric := range []vector.Metric{vector.Cosine, vector.L2} {
+		index := buildIndex(trainCodebook(t, metric, rows, 200), rows)
+		require.Positive(t, index.book.SketchSize())
+		computeError := func(errorMargin float64) float64 {
+			errors, sum := index.listErrors(rows, queries, errorMargin), 0.0
+			for _, value := range errors {
+				sum += value * value
+			}
+			return math.Sqrt(sum / float64(len(errors)))
+		}
+		require.Less(t, computeError(0.001), 0.7*computeError(0), metric)
+	}
 }

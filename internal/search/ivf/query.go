@@ -20,6 +20,7 @@ type Query struct {
 	isOrdered []uint64
 	// errorMargin is the number of standard errors by which an estimate is too low.
 	errorMargin float64
+	hasUnitRows bool
 }
 
 type layerQuery struct {
@@ -62,7 +63,7 @@ func (q *Query) setRowVector(v []float32) {
 func (q *Query) setQueryVector(v []float32, ownList uint32) {
 	magnification := 1.0
 	if q.errorMargin > 0 {
-		magnification = q.encoder.layers[q.GetLayer(ownList)].router.chooseMagnification(ownList)
+		magnification = q.encoder.layers[q.GetLayer(ownList)].router.chooseMagnification(ownList, q.hasUnitRows)
 	}
 	for index := range q.layers {
 		layer, rowScorer := &q.layers[index], q.encoder.layers[index].router.scorer

@@ -50,6 +50,8 @@ type scorer struct {
 	terms            scanTerms
 	// magnification multiplies the normalized vector. It is 1 unless the scorer is that of a remote query.
 	magnification float64
+	// isUnitVector is set if the vector has a norm of 1, which it always has under Cosine.
+	isUnitVector bool
 }
 
 func (c *Codebook) newScorer(objective objective) *scorer {
@@ -81,12 +83,13 @@ func (s *scorer) setSampleRow(row *sampleRow) {
 
 func (s *scorer) mapRow() {
 	s.book.kernel.normalizeRow(s.working, s.book.space.Metric)
+	s.isUnitVector = s.book.space.Metric == vector.Cosine || IsUnitSquaredNorm(s.book.computeDot(s.working, s.working))
 	if s.magnification != 1 {
 		s.book.kernel.combine(s.working, s.working, s.working, float32(s.magnification), 0)
 	}
 	unit := s.book.mapRow(s.working, s.scratch)
 	s.distanceUnit = float64(unit*unit*s.book.getDistanceScale()) / s.magnification
-	s.distanceOffset = -float64((s.magnification-1)*(s.magnification-1)) / float64(2*s.magnification)
+	s.distanceOffset = -float64((s.magnification-1)*(s.magnification-1)*s.book.getDistanceScale()) / s.magnification
 }
 
 func (s *scorer) mapDotQuery() {
@@ -110,9 +113,13 @@ func (s *scorer) prepareValues() {
 	} else {
 		s.dotScale, s.rootScore = -2*unit, squaredNorm+s.tailSquaredNorm
 	}
-	if s.book.space.Metric == vector.Cosine {
+	if s.objective == distanceObjective {
+		radiusWeight := 0.0
+		if s.book.space.Metric == vector.Cosine {
+			radiusWeight = cosineRadiusWeight
+		}
 		// This gives the same order at every magnification, because the squared norm of a centroid is 1 less its squared radius.
-		s.rankWeight = float32(1 - float64((1-cosineRadiusWeight)*s.magnification))
+		s.rankWeight = float32(1 - float64((1-radiusWeight)*s.magnification))
 	}
 	s.fillTable(&s.sharedTable, s.head, squaredNorm)
 	s.localNode = 0
