@@ -43,8 +43,8 @@ const (
 type missLimits struct{ missRate, poorRate float64 }
 
 var (
-	// rowLimits also leave room for filters and for queries of other kinds.
-	rowLimits   = missLimits{0.022, 0.003}
+	// rowLimits also leave room for filters and for queries of other kinds. Held-out queries are poor two to three times as often as rows.
+	rowLimits   = missLimits{0.022, 0.002}
 	queryLimits = missLimits{0.03, 0.007}
 )
 

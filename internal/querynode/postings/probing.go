@@ -39,7 +39,7 @@ const (
 	// The weights of the terms of the score are relative to that of the ranks.
 	probeCountWeight, hitGapWeight, sampleGapWeight, nearnessWeight, remotenessWeight = 0.4, 0.55, 0.8, 3.5, 0.6
 	// These keep one term from deciding alone.
-	maxHitGap, maxSampleGap, minNearRatio = 5, 12, 0.4
+	maxHitGap, maxSampleGap, minNearRatio, maxDotRemoteness = 5, 12, 0.4, 6
 	// defaultThreshold reaches the default target on real embeddings with queries of another kind, without a calibration.
 	// The threshold grows by thresholdSlope when the allowed misses fall e times.
 	defaultThreshold, thresholdSlope = 7, 1.15
@@ -58,8 +58,21 @@ type prober struct {
 func (p *prober) startQuery(ctx context.Context, views Views, query *Query) error {
 	p.finder.startQuery(views, query)
 	p.finder.refiner.scanner.query.Prepare(query.Vector)
-	p.orderKeys, p.remoteness = p.orderKeys[:0], min(max(math.Log(p.finder.refiner.scanner.query.GetRelativeResidual())+1, -1), 1)
+	p.orderKeys, p.remoteness = p.orderKeys[:0], p.computeRemoteness()
 	return p.finder.scanLists(ctx, initialProbeCount)
+}
+
+func (p *prober) computeRemoteness() float64 {
+	scanner := &p.finder.refiner.scanner
+	remoteness := max(math.Log(scanner.query.GetRelativeResidual())+1, -1)
+	if remoteness <= 1 || scanner.lists.codebook.Space().Metric != vector.Dot {
+		return min(remoteness, 1)
+	}
+	// Under Dot, the order of the lists says little about a remote query. A filter can leave too few of its neighbors to show that.
+	if p.finder.query.Accept != nil {
+		remoteness = float64(2*remoteness) - 1
+	}
+	return min(remoteness, maxDotRemoteness)
 }
 
 // getTargetRecallAdjustment is 0 for the default target, and grows by 1 when the allowed misses fall e times.
@@ -91,7 +104,7 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 				return err
 			}
 			score := s.computeReachScore(sample, bestCount) + float64(nearnessWeight*nearness) - float64(remotenessWeight*s.remoteness)
-			threshold := defaultThreshold + query.Calibration.getThresholdOffset(scanner.probeCount, query.Accept != nil || s.remoteness == 1) + float64(thresholdSlope*query.getTargetRecallAdjustment())
+			threshold := defaultThreshold + query.Calibration.getThresholdOffset(scanner.probeCount, query.Accept != nil || s.remoteness >= 1) + float64(thresholdSlope*query.getTargetRecallAdjustment())
 			if growth = math.Exp((threshold - score) / stoppingScoreSlope); growth <= 1 {
 				bound := min(sample[min(query.countNeededHits(judgedCount), bestCount)-1].estimate, s.getHitBound(query.countPossibleHits(judgedCount)))
 				growth = float64(s.findPromisingRank(sample[:bestCount], bound)+1) / float64(scanner.probeCount)
@@ -226,7 +239,7 @@ func (s *Searcher) computeNearness(ctx context.Context, sample []match, hitCount
 		bound = min(bound, s.hits[hitCount-1].Distance)
 	}
 	nearness := -math.Log(max(float64(bound/median), minNearRatio))
-	if s.remoteness == 1 {
+	if s.remoteness >= 1 {
 		// The rows of a topic that the codebook lacks differ in the very directions that decide their lists.
 		nearness /= 2
 	}

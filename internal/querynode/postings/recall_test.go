@@ -170,7 +170,7 @@ func TestRecallHoldsForATopicThatTheCodebookLacks(t *testing.T) {
 	c.requireRecall(t, c.newWorkload(t, recallQueryCount/2, 10, ""), defaultTarget, 1, "unseen topic")
 }
 
-// The new rows vary in the components that the projection drops, so their heads are nearly equal, and a search sees them as groups.
+// The new rows vary in the components that the projection drops, so their heads are nearly equal.
 func TestRecallHoldsForATopicOutsideTheProjection(t *testing.T) {
 	t.Parallel()
 	const dimension, trainedRowCount, freshRowCount = 768, 30_000, 2000
@@ -192,12 +192,14 @@ func TestRecallHoldsForATopicOutsideTheProjection(t *testing.T) {
 		}
 	}
 	set := functionSet{newFill(1, trainedRowCount), newFill(2, 0)}
-	c := newCorpus(t, set, vector.Space{Dimension: dimension, Metric: vector.Cosine}, trainedRowCount, trainedRowCount+freshRowCount)
-	require.Positive(t, c.codebook.SketchSize())
-	w := c.newWorkload(t, 300, 10, "")
-	w.setCalibration(postings.Calibration{ThresholdOffset: -1.25, UsualProbeCount: 40})
-	for _, nodeCount := range []int{1, 3} {
-		c.requireRecall(t, w, defaultTarget, nodeCount, "fresh topic")
+	for _, metric := range []vector.Metric{vector.Cosine, vector.Dot} {
+		c := newCorpus(t, set, vector.Space{Dimension: dimension, Metric: metric}, trainedRowCount, trainedRowCount+freshRowCount)
+		require.Positive(t, c.codebook.SketchSize())
+		w := c.newWorkload(t, 300, 10, "")
+		w.setCalibration(postings.Calibration{ThresholdOffset: -1, UsualProbeCount: 40})
+		for _, nodeCount := range []int{1, 3} {
+			c.requireRecall(t, w, defaultTarget, nodeCount, fmt.Sprint("fresh topic, ", metric))
+		}
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	fullRatioDimension = 256
 	// A scan reads only heads. If those are within equalHeadRatio of that limit, the rows may be equalHeadLimitFactor times as far apart.
 	equalHeadRatio, equalHeadLimitFactor = 0.6, 2.2
+	// The noise of near-duplicates lengthens their tails by less than maxUsualTailRatio.
+	maxUsualTailRatio = 2
 	// FindSimilarRows compares up to maxSignByteCount bytes of signs, and allows signDeviationCount standard deviations of their difference.
 	maxSignByteCount   = 8
 	signDeviationCount = 2
@@ -104,7 +106,8 @@ func (m *Comparer) MeasureSeparation(left, right *ListEntry) (separation float32
 	// The rows of a topic that the codebook lacks share a large residual, so the residual counts only up to that of the training rows.
 	radius, tailNorm := float64(book.nodes[book.getListNode(left.List)].radius), float64(book.MaxNorm)
 	limit := m.separationRatio * min(leftNorm*rightNorm, radius*radius+tailNorm*tailNorm)
-	if len(left.Sketch) > 0 && headSquared <= equalHeadRatio*m.separationRatio*min(leftHead*rightHead, radius*radius) {
+	// The tails of a topic that the codebook lacks hold its differences, so equal heads say nothing about such rows.
+	if len(left.Sketch) > 0 && max(leftTail, rightTail) <= maxUsualTailRatio*tailNorm && headSquared <= equalHeadRatio*m.separationRatio*min(leftHead*rightHead, radius*radius) {
 		limit *= equalHeadLimitFactor
 	}
 	resolution := resolutionRatio * leftNorm / float64(book.componentCount)

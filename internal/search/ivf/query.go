@@ -1,6 +1,10 @@
 package ivf
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
 
 // Probe is a list, with the collection's distance from the query to its centroid.
 type Probe struct {
@@ -131,7 +135,16 @@ func (q *Query) PrepareWithRoute(v []float32, route Route) error {
 
 // GetRelativeResidual returns how many times worse the vector's list describes it than the lists describe nearly all training
 // rows. The neighbors of such a vector are spread over more lists.
-func (q *Query) GetRelativeResidual() float64 { return q.encoder.GetRelativeResidual() }
+func (q *Query) GetRelativeResidual() float64 {
+	residual, router := q.encoder.GetRelativeResidual(), &q.encoder.assigned.router
+	if q.book.space.Metric != vector.Dot {
+		return residual
+	}
+	// The stretched axis lets a list explain much of a vector that is far from it. Few rows are twice as far from a list as usual.
+	own, book := router.getLists(1)[0], router.book
+	radius, tailNorm := float64(book.nodes[own.index].radius), float64(book.MaxNorm)
+	return max(residual, own.score/max(2*(max(float64(radius*radius), book.meanSquaredListRadius)+float64(tailNorm*tailNorm)), minWorkingNorm))
+}
 
 // GetProbes returns the first count lists, or all lists, of an order that depends only on the vector and the codebook.
 // The first is the list that EncodeRow gives the vector, and the others follow approximately best first. The result
