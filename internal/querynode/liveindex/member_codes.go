@@ -15,6 +15,9 @@ const (
 	// a pause of slowStepPauseRatio times its duration, which leaves both to the searches.
 	maxCachedMemberTime = 25 * time.Microsecond
 	slowStepPauseRatio  = 4
+	// The codes take only the memory that groups have saved. While the node's lists use less than maxSpareMemoryUse of
+	// their limit, and so leave room for their successors, the codes may add spareMemoryRatio to them.
+	maxSpareMemoryUse, spareMemoryRatio = 0.25, 0.5
 )
 
 // maintainMemberCodes encodes the members of large groups, once the lists have all shards.
@@ -45,5 +48,9 @@ func (g *codebookLists) encodeNextMembers(encoder *postings.GroupEncoder) (isCom
 	defer searchEpoch.EndRead()
 	views := g.acquireViews()
 	defer views.release()
-	return encoder.RunStep(views.slots, memberStepRowCount, postings.EstimateByteCount(layers.codebook, layers.lists.GetRowCount()))
+	maxByteCount := postings.EstimateByteCount(layers.codebook, layers.lists.GetRowCount())
+	if c := g.collection; float64(c.getByteCount()) < maxSpareMemoryUse*float64(c.GetMemoryLimit()) {
+		maxByteCount += int64(spareMemoryRatio * float64(maxByteCount))
+	}
+	return encoder.RunStep(views.slots, memberStepRowCount, maxByteCount)
 }

@@ -159,7 +159,7 @@ func (s *storage) addMember(id groupID, added member) (memberCount int) {
 	if len(members) < int(table.capacity) {
 		table.appendMember(added)
 	} else {
-		grown := s.groups.newMemberTable(members, min(1+len(members)/2, maxMemberCount-len(members)))
+		grown := s.groups.newMemberTable(members, min(len(members), maxMemberCount-len(members)))
 		grown.version = table.version
 		grown.codes.Store(table.codes.Load())
 		grown.appendMember(added)

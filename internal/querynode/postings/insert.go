@@ -13,6 +13,8 @@ const (
 	// A new row is compared with the signs of the newest maxComparedPageCount pages of its list, and with up to maxMeasuredEntryCount whole entries.
 	maxComparedPageCount  = 32
 	maxMeasuredEntryCount = 24
+	// Below ivf.MinGroupedDimension, groups only bound the work among identical vectors, and minComparedPageCount pages suffice to find those.
+	minComparedPageCount = 2
 )
 
 // entryBuffers is the buffers of one goroutine that changes the lists.
@@ -22,6 +24,7 @@ type entryBuffers struct {
 	stored           *ivf.ListEntry
 	encoded, derived []byte
 	values           []float32
+	pattern          ivf.SignPattern
 	prefetchSink     byte
 }
 
@@ -69,7 +72,12 @@ func (l *Lists) findNearDuplicate(state *listState, entry *ivf.ListEntry, buffer
 	const prefetchedBlockCount = 16
 	entryCount, measuredCount := int(state.entryCount.Load()), 0
 	bestIndex, buffers.stored.List = -1, entry.List
-	firstBlock, endBlock := max(len(state.pages)-maxComparedPageCount, 0)*pageBlockCount, (entryCount+ivf.BlockRowCount-1)/ivf.BlockRowCount
+	l.comparer.SetPattern(&buffers.pattern, entry.Scanned)
+	pageCount := maxComparedPageCount
+	if l.codebook.Space().Dimension < ivf.MinGroupedDimension {
+		pageCount = minComparedPageCount
+	}
+	firstBlock, endBlock := max(len(state.pages)-pageCount, 0)*pageBlockCount, (entryCount+ivf.BlockRowCount-1)/ivf.BlockRowCount
 	for block := endBlock - 1; block >= firstBlock; block-- {
 		if (endBlock-1-block)%prefetchedBlockCount == 0 {
 			var signs [prefetchedBlockCount][]byte
@@ -79,7 +87,7 @@ func (l *Lists) findNearDuplicate(state *listState, entry *ivf.ListEntry, buffer
 			buffers.prefetchSink += vector.PrefetchSlices(signs[:])
 		}
 		start := block * ivf.BlockRowCount
-		for rows := l.comparer.FindSimilarRows(l.layout.getListBlock(state, start), entry.Scanned); rows != 0; rows &^= 1 << (bits.Len16(rows) - 1) {
+		for rows := l.comparer.FindSimilarRows(l.layout.getListBlock(state, start), &buffers.pattern); rows != 0; rows &^= 1 << (bits.Len16(rows) - 1) {
 			index := start + bits.Len16(rows) - 1
 			if index >= entryCount || l.isSecondEntry(state, index) {
 				continue

@@ -153,7 +153,7 @@ func (e *GroupEncoder) StartPass() (hasWork bool) {
 }
 
 // RunStep encodes groups, the largest first, until it has read about rowCount vectors, and reports whether the pass is complete. The caller
-// must have acquired the views after Lists.BeginSearch. The codes use only memory that the groups have saved: the lists stay within maxByteCount.
+// must have acquired the views after Lists.BeginSearch. It skips groups while the lists take about maxByteCount.
 func (e *GroupEncoder) RunStep(views Views, rowCount int, maxByteCount int64) (isComplete bool) {
 	s := e.storage
 	for ; rowCount > 0; rowCount-- {

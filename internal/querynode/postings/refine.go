@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	// A pass over all estimates costs as much as hundreds of refinements. Once a search has refined minReadAheadRowCount rows, such a
 	// pass therefore takes their number divided by readAheadDivisor, even if it needs fewer.
 	minReadAheadRowCount, readAheadDivisor = 512, 4
+	// The first estimate of a near-duplicate of the query is about the scan's slack. A row beyond maxSlackRatio times that gets no slack.
+	maxSlackRatio = 4
 	// recordGroupSize records are loaded together.
 	recordGroupSize = 64
 )
@@ -40,14 +43,15 @@ type refiner struct {
 	completeThrough float32
 	// The scan overestimates the near-duplicates of the query, by about equal amounts. They are in the first lists, so scanSlack is the
 	// greatest excess that the first call of takeCandidates meets.
-	scanSlack    float32
-	isSlackFinal bool
+	scanSlack           float32
+	isSlackFinal, isDot bool
 	// earlierRows is nil, or holds the rows that were refined before the lists were scanned again.
 	earlierRows map[refinedRow]bool
 }
 
 func (r *refiner) startQuery(query *Query) {
 	r.scanner.startQuery(query)
+	r.isDot = r.scanner.lists.codebook.Space().Metric == vector.Dot
 	if r.scanSlack, r.isSlackFinal = 0, query.Extent != nil; r.isSlackFinal {
 		r.scanSlack = query.Extent.ScanSlack
 	}
@@ -55,14 +59,32 @@ func (r *refiner) startQuery(query *Query) {
 }
 
 // getRetainedLimit returns the refined estimate up to which the scanner has kept every row.
-func (r *refiner) getRetainedLimit() float32 { return r.scanner.retentionLimit - r.scanSlack }
+func (r *refiner) getRetainedLimit() float32 {
+	return r.getMinRefinedEstimate(r.scanner.retentionLimit)
+}
+
+// getScanLimit returns the highest first estimate of a row whose refined one is at most limit. Under Dot, distances have no origin.
+func (r *refiner) getScanLimit(limit float32) float32 {
+	if r.isDot {
+		return limit + r.scanSlack
+	}
+	return max(limit, min(limit+r.scanSlack, maxSlackRatio*r.scanSlack))
+}
+
+// getMinRefinedEstimate is the inverse of getScanLimit.
+func (r *refiner) getMinRefinedEstimate(scanEstimate float32) float32 {
+	if !r.isDot && scanEstimate > maxSlackRatio*r.scanSlack {
+		return scanEstimate
+	}
+	return scanEstimate - r.scanSlack
+}
 
 // takeCandidates is candidateSelector.takeCandidates for the refined estimates. A candidate's index is that in rows.
 func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, threshold float32) {
 	threshold = limit
 	for batchSize := refinementRatio * count; ; batchSize *= refinementGrowth {
 		start := r.completeCount
-		if threshold = ivf.FindThreshold(r.estimates, count, threshold); threshold+r.scanSlack > r.completeThrough {
+		if threshold = ivf.FindThreshold(r.estimates, count, threshold); r.getScanLimit(threshold) > r.completeThrough {
 			start = 0
 		}
 		if start == len(r.scanner.scannedLists) {
@@ -73,7 +95,7 @@ func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, t
 		if isFirstPass := batchSize == refinementRatio*count; start == 0 && isFirstPass && len(r.rows) >= minReadAheadRowCount {
 			passCount, passLimit = max(batchSize, len(r.rows)/readAheadDivisor), limit
 		}
-		taken, r.completeThrough = r.selector.takeCandidates(r.scanner.estimates, r.scanner.scannedLists[start:], passCount, passLimit+r.scanSlack)
+		taken, r.completeThrough = r.selector.takeCandidates(r.scanner.estimates, r.scanner.scannedLists[start:], passCount, r.getScanLimit(passLimit))
 		r.completeCount = len(r.scanner.scannedLists)
 		r.refineCandidates(taken)
 	}
@@ -103,12 +125,11 @@ func (r *refiner) refineCandidates(candidates []candidate) {
 		}
 		for index, row := range group {
 			estimate := r.scanner.query.RefineEstimate(row.getEstimate(), layers[index], layout.getSketch(records[index]))
-			if estimate < row.getEstimate()-r.scanSlack {
-				if r.isSlackFinal {
-					estimate = row.getEstimate() - r.scanSlack
-				} else {
-					r.scanSlack = min(row.getEstimate()-estimate, math.MaxFloat32)
-				}
+			if !r.isSlackFinal && estimate < row.getEstimate()-r.scanSlack {
+				r.scanSlack = min(row.getEstimate()-estimate, math.MaxFloat32)
+			}
+			if lowest := r.getMinRefinedEstimate(row.getEstimate()); estimate < lowest && r.isSlackFinal {
+				estimate = lowest
 			}
 			r.estimates = append(r.estimates, estimate)
 		}

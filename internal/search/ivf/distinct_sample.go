@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// In fewer than minNearDuplicateDimension dimensions, ordinary neighbors are as near as near-duplicates.
-	minNearDuplicateDimension = 64
 	// Rows are compared within partitions of about partitionRowCount rows, which few runs of near-duplicates can dominate.
 	partitionRowCount = 8192
 	// A row is a near-duplicate if its squared distance from the nearest distinct row is at most maxCentroidRatio times that from its
@@ -33,7 +31,7 @@ type signCode [2]uint64
 // It returns all rows if fewer than MinProjectedRowCount would remain: those are a few clusters, each of which needs lists of its own.
 // rows are members of the root in random order, and so is the result.
 func (t *Trainer) removeNearDuplicates(ctx context.Context, workers parallel.Workers, rows []member, sampleCount int) ([]member, error) {
-	if t.space.Dimension < minNearDuplicateDimension || len(rows) <= MinProjectedRowCount {
+	if t.space.Dimension < MinGroupedDimension || len(rows) <= MinProjectedRowCount {
 		return rows, nil
 	}
 	partitionCount := max(1, len(rows)/partitionRowCount)

@@ -55,6 +55,8 @@ type kernel struct {
 	// sumDifferences adds the elements of levels.differences that the bits of sketch select.
 	sumDifferences func(sketch []byte, levels *sketchLevels) int
 	findMinimum    func(values []float32) float32
+	// compareSigns returns the rows whose signs, an even number of columns, differ from pattern in at most maxDifference bits.
+	compareSigns func(signs []byte, pattern *SignPattern, maxDifference uint8) (rows uint16)
 	// subtractRadii lowers a multiple of BlockRowCount estimates by their separations times weight, and returns the lowest. They stay finite, or NaN.
 	subtractRadii func(estimates []float32, radii []GroupRadius, weight float32) (minEstimate float32)
 	// countAtMost takes a multiple of BlockRowCount values, and appendIndexesAtMost any number.

@@ -26,7 +26,8 @@ func detectSIMDKernels() []*kernel {
 		roundValues: roundValuesAVX2, addOffset: addOffsetAVX2, addFixedPoint: addFixedPointAVX2, computeOffsetDot: computeOffsetDotAVX2,
 		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanRuns: scanRunsAVX2,
 		roundToBytes: roundToBytesAVX2, addMatrixProduct: addMatrixProductAVX2, sumDifferences: sumDifferencesPortable,
-		subtractRadii: subtractRadiiAVX2, findMinimum: findMinimumAVX2, countAtMost: countAtMostAVX2, appendIndexesAtMost: appendIndexesAtMostAVX2,
+		compareSigns: compareSignsAVX2, subtractRadii: subtractRadiiAVX2,
+		findMinimum: findMinimumAVX2, countAtMost: countAtMostAVX2, appendIndexesAtMost: appendIndexesAtMostAVX2,
 	}
 	if !archsimd.X86.AVX512() {
 		return []*kernel{&avx2}
@@ -360,6 +361,23 @@ func subtractRadiiAVX2(estimates []float32, radii []GroupRadius, weight float32)
 		minimums = second.Merge(minimums, second.Less(minimums))
 	}
 	return reduceMinimumAVX2(minimums)
+}
+
+// nibbleBitCounts holds the number of set bits of each nibble, for both halves of a register.
+var nibbleBitCounts = [32]byte{0, 1, 1, 2, 1, 2, 2, 3, 1, 2, 2, 3, 2, 3, 3, 4, 0, 1, 1, 2, 1, 2, 2, 3, 1, 2, 2, 3, 2, 3, 3, 4}
+
+func compareSignsAVX2(signs []byte, pattern *SignPattern, maxDifference uint8) uint16 {
+	pairs, patternPairs := cast.Slice[[32]byte](signs), cast.Pointer[[maxSignByteCount / 2][32]byte](pattern)
+	nibbleMask, nibbleShift := archsimd.BroadcastUint8x32(15), archsimd.BroadcastUint16x16(nibbleShiftFactor)
+	var counts archsimd.Uint8x32
+	for index := range pairs {
+		differences := archsimd.LoadUint8x32(&pairs[index]).Xor(archsimd.LoadUint8x32(&patternPairs[index]))
+		counts = counts.Add(lookUpHalfLine(differences, &nibbleBitCounts, &nibbleBitCounts, nibbleMask, nibbleShift))
+	}
+	sums := counts.Add(counts.Select128FromPair(1, 0, counts)).AsInt8x32()
+	rows := archsimd.BroadcastInt8x32(int8(maxDifference) + 1).Greater(sums).ToBits()
+	archsimd.ClearAVXUpperBits()
+	return uint16(rows)
 }
 
 func countAtMostAVX2(values []float32, limit float32) int {

@@ -12,7 +12,8 @@ var portableKernel = kernel{
 	roundValues: roundValuesPortable, addOffset: addScaledPortable[int8], addFixedPoint: addScaledPortable[int16], computeOffsetDot: computeOffsetDotPortable,
 	roundToBytes: roundToBytesPortable, addMatrixProduct: addMatrixProductPortable,
 	encodeLevels: encodeLevelsPortable, fillTable: fillTablePortable, tableSizePerByte: len(byteTable{}), scanRuns: scanRunsPortable,
-	subtractRadii: subtractRadiiPortable, sumDifferences: sumDifferencesPortable, findMinimum: findMinimumPortable, countAtMost: countAtMostPortable, appendIndexesAtMost: appendIndexesAtMostPortable,
+	compareSigns: compareSignsPortable, subtractRadii: subtractRadiiPortable,
+	sumDifferences: sumDifferencesPortable, findMinimum: findMinimumPortable, countAtMost: countAtMostPortable, appendIndexesAtMost: appendIndexesAtMostPortable,
 }
 
 func combinePortable(output, left, right []float32, leftWeight, rightWeight float32) {

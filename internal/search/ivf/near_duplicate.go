@@ -14,6 +14,8 @@ const (
 	// Below fullRatioDimension the ratio falls in proportion to the dimension, because unrelated rows come that near by chance.
 	maxSeparationRatio = 0.45
 	fullRatioDimension = 256
+	// Below MinGroupedDimension a member is hardly smaller than an entry, so near-duplicates are better served by lists of their own.
+	MinGroupedDimension = fullRatioDimension
 	// A scan reads only heads. If those are within equalHeadRatio of that limit, the rows may be equalHeadLimitFactor times as far apart.
 	equalHeadRatio, equalHeadLimitFactor = 0.6, 2.2
 	// The noise of near-duplicates lengthens their tails by less than maxUsualTailRatio.
@@ -42,7 +44,7 @@ type Comparer struct {
 	normWeight float64
 	// signOffset is the index in an entry of its signs, of which FindSimilarRows compares signByteCount bytes.
 	signOffset, signByteCount int
-	maxSignDifference         uint64
+	maxSignDifference         uint8
 }
 
 // NewComparer returns a comparer for the lists of all layers.
@@ -53,7 +55,7 @@ func (c *Codebook) NewComparer() *Comparer {
 		signOffset: entryHeaderSize + (c.bitCount-1)*planeSize, signByteCount: min(planeSize, maxSignByteCount),
 	}
 	signCount, share := float64(8*m.signByteCount), math.Acos(1-m.separationRatio/2)/math.Pi
-	m.maxSignDifference = uint64(signCount*share + signDeviationCount*math.Sqrt(signCount*share*(1-share)))
+	m.maxSignDifference = uint8(signCount*share + signDeviationCount*math.Sqrt(signCount*share*(1-share)))
 	return m
 }
 
@@ -67,21 +69,35 @@ func (m *Comparer) GetSigns(block []byte) []byte {
 	return block[m.signOffset*BlockRowCount:][:m.signByteCount*BlockRowCount]
 }
 
-// FindSimilarRows returns a mask of the rows of block that may be near-duplicates of the row with the scanned entry. The bits of unused rows are arbitrary.
-func (m *Comparer) FindSimilarRows(block, scanned []byte) uint16 {
-	const ones = 0x0101010101010101
-	// Each byte of low and high counts the different signs of one row.
-	var low, high uint64
-	columns := m.GetSigns(block)
-	for _, signs := range scanned[m.signOffset:][:m.signByteCount] {
-		column, repeated := (*[BlockRowCount]byte)(columns), uint64(signs)*ones
-		low += countByteBits(binary.LittleEndian.Uint64(column[:8]) ^ repeated)
-		high += countByteBits(binary.LittleEndian.Uint64(column[8:]) ^ repeated)
-		columns = columns[BlockRowCount:]
+// SignPattern holds the signs that a block would have if every row were one entry.
+type SignPattern [maxSignByteCount][BlockRowCount]byte
+
+// SetPattern takes the scanned part of an entry.
+func (m *Comparer) SetPattern(pattern *SignPattern, scanned []byte) {
+	for index, signs := range scanned[m.signOffset:][:m.signByteCount] {
+		binary.LittleEndian.PutUint64(pattern[index][:8], uint64(signs)*byteOnes)
+		binary.LittleEndian.PutUint64(pattern[index][8:], uint64(signs)*byteOnes)
 	}
-	limits := (0x80 + m.maxSignDifference) * ones
-	// The multiplication gathers the lowest bit of each byte in the highest byte.
-	return uint16((limits-low)>>7&ones*0x0102040810204080>>56 | (limits-high)>>7&ones*0x0102040810204080>>56<<8)
+}
+
+// FindSimilarRows returns a mask of the rows of block that may be near-duplicates of the row of pattern. The bits of unused rows are arbitrary.
+func (m *Comparer) FindSimilarRows(block []byte, pattern *SignPattern) uint16 {
+	return m.book.kernel.compareSigns(m.GetSigns(block), pattern, m.maxSignDifference)
+}
+
+const byteOnes = 0x0101010101010101
+
+func compareSignsPortable(signs []byte, pattern *SignPattern, maxDifference uint8) (rows uint16) {
+	for half := range 2 {
+		// Each byte counts the different signs of one row.
+		var counts uint64
+		for index := range len(signs) / BlockRowCount {
+			counts += countByteBits(binary.LittleEndian.Uint64(signs[index*BlockRowCount+8*half:]) ^ binary.LittleEndian.Uint64(pattern[index][:]))
+		}
+		// The multiplication gathers the lowest bit of each byte in the highest byte.
+		rows |= uint16(((0x80+uint64(maxDifference))*byteOnes-counts)>>7&byteOnes*0x0102040810204080>>56) << (8 * half)
+	}
+	return rows
 }
 
 // countByteBits replaces each byte of word with the number of its set bits.
@@ -207,7 +223,7 @@ func (l layout) decodeLevels(levels []float32, code []byte) {
 		var packedLevels uint64
 		for plane := range l.bitCount {
 			// This spreads bit i to byte i.
-			packedLevels |= (uint64(code[plane*planeSize+index])*0x0101010101010101&0x8040201008040201 + 0x7f7f7f7f7f7f7f7f) >> 7 & 0x0101010101010101 << plane
+			packedLevels |= (uint64(code[plane*planeSize+index])*byteOnes&0x8040201008040201 + 0x7f7f7f7f7f7f7f7f) >> 7 & byteOnes << plane
 		}
 		for member := range 8 {
 			levels[8*index+member] = float32(2*int32(uint8(packedLevels>>(8*member))) - (1<<l.bitCount - 1))

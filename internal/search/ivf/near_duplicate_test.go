@@ -49,7 +49,11 @@ func TestComparerSeparatesNearDuplicatesFromNeighbors(t *testing.T) {
 			row := random.IntN(BlockRowCount)
 			book.PutEntry(block, row, left.Scanned)
 			_, isNear := comparer.MeasureSeparation(left, right)
-			return isNear && comparer.FindSimilarRows(block, right.Scanned)>>row&1 != 0
+			var pattern SignPattern
+			comparer.SetPattern(&pattern, right.Scanned)
+			similarRows := comparer.FindSimilarRows(block, &pattern)
+			require.Equal(t, compareSignsPortable(comparer.GetSigns(block), &pattern, comparer.maxSignDifference), similarRows)
+			return isNear && similarRows>>row&1 != 0
 		}
 		previousRows, duplicateCount, neighborCount := map[uint32]*ListEntry{}, 0, 0
 		for _, row := range rows[:1000] {

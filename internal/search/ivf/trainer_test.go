@@ -107,7 +107,7 @@ func BenchmarkTraining(b *testing.B) {
 
 func TestNearDuplicatesGetNoListsOfTheirOwn(t *testing.T) {
 	const distinctCount, runCount, runLength, listCount = 3000, 90, 100, 240
-	rows, random := generateRows(128, 0, distinctCount), rand.New(rand.NewPCG(1, 1))
+	rows, random := generateRows(MinGroupedDimension, 0, distinctCount), rand.New(rand.NewPCG(1, 1))
 	require.InEpsilon(t, listCount/2, trainCodebook(t, vector.L2, rows, listCount/2).ListCount(), 0.1)
 	for index := range runCount * runLength {
 		rows = append(rows, perturbRow(rows[index%runCount], 0.05, random))
