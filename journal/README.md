@@ -129,7 +129,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [index-stopping](index-stopping.md) | Stopping a search on its own evidence | Current |
 | [index-calibration](index-calibration.md) | How much evidence the searches of a collection need | Current |
 | [recall-feedback](recall-feedback.md) | Raising the effort after a measured miss, calibrating before a scale-out, and training after a misfit | Current |
-| [index-filters](index-filters.md) | Attribute signatures in the lists | Current |
+| [index-filters](index-filters.md) | Attribute signatures in the lists | Superseded by [filter-planner](filter-planner.md) |
 | [index-speed](index-speed.md) | The profile and roofline of one search | Current |
 | [search-fixed-cost](search-fixed-cost.md) | A search's cost per shard and per call | Current |
 | [index-search-cost](index-search-cost.md) | Lowering the CPU time of an indexed search | Current |
@@ -154,6 +154,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [attribute-filters](attribute-filters.md) | Evaluating CEL on stored bytes | Current |
 | [attribute-index](attribute-index.md) | Inverted indexes for exact filtered searches | Superseded by [term-index](term-index.md) |
 | [term-index](term-index.md) | Tiered term files across shards, against vellum and roaring | Current |
+| [filter-planner](filter-planner.md) | How a read uses the term index: direct scoring, postings by position and by list, and full passes | Current |
 | [filter-compilation](filter-compilation.md) | Fast compilation, and bounds on a filter's cost | Current |
 | [declared-attributes](declared-attributes.md) | Declarations, and loops in filters | Current |
 | [declared-type-binding](declared-type-binding.md) | Declared timestamps, dotted names and partition columns | Current |

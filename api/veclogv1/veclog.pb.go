@@ -4609,10 +4609,11 @@ type QueryNodeProfile struct {
 	StartMs    float64 `protobuf:"fixed64,4,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
 	DurationMs float64 `protobuf:"fixed64,5,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	// The remaining fields come from the node. They are empty or zero without an answer, and during an upgrade.
-	// The method that gave the answer: "lists" with the index, and otherwise "scan",
-	// "scan_during_build" or "scan_without_lists". The other fields include the attempts that preceded it.
+	// The method that gave the answer: "lists" with the index, "matches" if it scored only the rows that pass the filter,
+	// "full_pass" if it evaluated the filter on every row, and otherwise "scan", "scan_during_build" or "scan_without_lists".
+	// The other fields include the attempts that preceded it.
 	Method string `protobuf:"bytes,6,opt,name=method,proto3" json:"method,omitempty"`
-	// The wait for other searches, and for the index to prepare the filter.
+	// The wait for other searches, and for the term index.
 	QueueMs float64 `protobuf:"fixed64,7,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`
 	// The time for which the search held cores, summed over those cores. Searches that share a scan divide its time equally.
 	CpuMs float64 `protobuf:"fixed64,8,opt,name=cpu_ms,json=cpuMs,proto3" json:"cpu_ms,omitempty"`
