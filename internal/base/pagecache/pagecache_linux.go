@@ -2,6 +2,7 @@ package pagecache
 
 import (
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -28,12 +29,14 @@ func Prefetch(missingPages [][]byte, data []byte) [][]byte {
 	}
 	for end := 0; end < len(states); {
 		start := end
-		for end++; states[start]&1 == 0 && end < min(start+stepPageCount, len(states)) && states[end]&1 == 0; {
+		for end++; end < len(states) && states[end]&1 == states[start]&1; {
 			end++
 		}
 		if states[start]&1 == 0 {
 			pages := data[start*pageSize : min(end*pageSize, len(data))]
-			_ = unix.Madvise(pages, unix.MADV_WILLNEED) // A failure costs only time.
+			for step := range slices.Chunk(pages, stepPageCount*pageSize) {
+				_ = unix.Madvise(step, unix.MADV_WILLNEED) // A failure costs only time.
+			}
 			missingPages = append(missingPages, pages)
 		}
 	}
