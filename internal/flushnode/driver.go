@@ -2,6 +2,7 @@ package flushnode
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"time"
@@ -62,15 +63,35 @@ func (d *epochDriver) run(ctx context.Context) error {
 	}
 }
 
+// inheritanceTimeout bounds one attempt to read the head of a shard at the start of an epoch.
+const inheritanceTimeout = 5 * time.Second
+
 // sealInheritedRows requests a seal of the rows that earlier owners have left in the log, as soon as they may be a seal interval old.
 func (d *epochDriver) sealInheritedRows(ctx context.Context) {
 	w := d.worker
 	var inheritedHead uint64
-	// ReadHeads fails only if the epoch has ended or the collection was dropped.
-	_ = w.node.log.ReadHeads(ctx, w.collection.schema, logclient.HeadsRequest{
-		Shards: []uint32{w.id.Index}, OnHead: func(_ uint32, head uint64) { inheritedHead = head },
+	var firstFenceTime time.Time
+	err := wait.RetryPolicy{
+		Backoff: wait.NewConstantBackoff(refenceDelay), IsPermanent: func(err error) bool { return errors.Is(err, logclient.ErrDropped) },
+	}.Run(ctx, func(ctx context.Context) error {
+		if err := w.node.inheritancePermits.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer w.node.inheritancePermits.Release(1)
+		// A group without a quorum must not keep its permit.
+		ctx, cancel := context.WithTimeout(ctx, inheritanceTimeout)
+		defer cancel()
+		err := w.node.log.ReadHeads(ctx, w.collection.schema, logclient.HeadsRequest{
+			Shards: []uint32{w.id.Index}, OnHead: func(_ uint32, head uint64) { inheritedHead = head },
+		})
+		if err == nil {
+			firstFenceTime, _ = w.node.runtime.Meta.GetFirstFenceTime(ctx, w.id) // Without it, the seal is due at once.
+		}
+		return err
 	})
-	firstFenceTime, _ := w.node.runtime.Meta.GetFirstFenceTime(ctx, w.id) // Without it, the seal is due at once.
+	if err != nil {
+		return
+	}
 	if wait.Sleep(ctx, time.Until(firstFenceTime.Add(time.Duration(w.collection.schema.SealIntervalNs)))) == nil {
 		w.requestSeal(inheritedHead)
 	}

@@ -39,27 +39,32 @@ const (
 	gcPercent = 25
 	// maxOpenSegmentCount is the number of inputs that a compaction job requests at once.
 	maxOpenSegmentCount = 16
+	// maxStartingShards limits the shards that call the meta or log nodes for the start of their epochs. Thousands at once would
+	// delay the renewals of every node's lease, and each loss of a lease moves more shards (journal/many-elections.md).
+	maxStartingShards = 32
 	// maxEncodingBytes limits the segment batches that concurrent uploads build beside their write buffers.
 	maxEncodingBytes = 32 * segment.TargetBatchSize
 )
 
 type flushNode struct {
-	config            Config
-	runtime           *node.Runtime
-	log               *logclient.Client
-	clock             *erasureclock.Clock
-	environment       shardowner.Environment
-	budget            *memoryBudget
-	encodingBytes     *semaphore.Weighted
-	uploadPermits     *semaphore.Weighted
-	metrics           metrics
-	records           *checkpointRecorder
-	indexer           *indexer.Indexer
-	snapshots         *snapshots.Manager
-	compactionConfig  shardowner.CompactionConfig
-	dropCleanupNeeded wait.Signal
-	storage           *storageMonitor
-	shardHealth       shardHealth
+	config             Config
+	runtime            *node.Runtime
+	log                *logclient.Client
+	clock              *erasureclock.Clock
+	environment        shardowner.Environment
+	budget             *memoryBudget
+	encodingBytes      *semaphore.Weighted
+	uploadPermits      *semaphore.Weighted
+	fencePermits       *semaphore.Weighted
+	inheritancePermits *semaphore.Weighted
+	metrics            metrics
+	records            *checkpointRecorder
+	indexer            *indexer.Indexer
+	snapshots          *snapshots.Manager
+	compactionConfig   shardowner.CompactionConfig
+	dropCleanupNeeded  wait.Signal
+	storage            *storageMonitor
+	shardHealth        shardHealth
 	// failureLog limits the log volume when an outage fails every shard at once.
 	failureLog *rate.Limiter
 	failures   sensor.Window
@@ -89,16 +94,18 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	n := &flushNode{
 		config: config, runtime: runtime, log: logclient.New(runtime),
-		environment:       shardowner.Environment{Store: objectstore.LimitSpoolSpace(store), Committer: runtime.Meta, Faults: runtime.Faults, MaxOpenCount: maxOpenSegmentCount},
-		budget:            newMemoryBudget(int64(config.BufferLimit)),
-		encodingBytes:     semaphore.NewWeighted(maxEncodingBytes),
-		uploadPermits:     semaphore.NewWeighted(int64(config.UploadConcurrency)),
-		compactionConfig:  config.buildCompactionConfig(runtime.MemoryLimit, runtime.DataDirectory),
-		dropCleanupNeeded: wait.NewSignal(),
-		storage:           &storageMonitor{store: store, options: storeOptions, probeNeeded: wait.NewSignal()},
-		shardHealth:       shardHealth{series: map[operationKey]failureSeries{}},
-		failureLog:        rate.NewLimiter(1, 10),
-		workers:           map[shard.ID]*shardWorker{},
+		environment:        shardowner.Environment{Store: objectstore.LimitSpoolSpace(store), Committer: runtime.Meta, Faults: runtime.Faults, MaxOpenCount: maxOpenSegmentCount},
+		budget:             newMemoryBudget(int64(config.BufferLimit)),
+		encodingBytes:      semaphore.NewWeighted(maxEncodingBytes),
+		uploadPermits:      semaphore.NewWeighted(int64(config.UploadConcurrency)),
+		fencePermits:       semaphore.NewWeighted(maxStartingShards),
+		inheritancePermits: semaphore.NewWeighted(maxStartingShards),
+		compactionConfig:   config.buildCompactionConfig(runtime.MemoryLimit, runtime.DataDirectory),
+		dropCleanupNeeded:  wait.NewSignal(),
+		storage:            &storageMonitor{store: store, options: storeOptions, probeNeeded: wait.NewSignal()},
+		shardHealth:        shardHealth{series: map[operationKey]failureSeries{}},
+		failureLog:         rate.NewLimiter(1, 10),
+		workers:            map[shard.ID]*shardWorker{},
 	}
 	defer n.log.Close()
 	// The start needs no log node, because claimBucket compares the metadata with the store.
@@ -129,7 +136,7 @@ func (n *flushNode) serveShards(ctx context.Context) {
 	defer n.goroutines.Wait()
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWork()
-	for _, run := range []func(context.Context){n.followPlacement, n.reduceMemoryPressure, n.removeDroppedCollections, n.sweepHiddenVersions, n.monitorStorage, n.monitorShards, n.monitorLogLinks, n.syncErasureClock, n.records.deleteSupersededRecords, n.records.followAliases, n.snapshots.Run} {
+	for _, run := range []func(context.Context){n.followPlacement, n.reduceMemoryPressure, n.removeDroppedCollections, n.sweepHiddenVersions, n.monitorStorage, n.monitorShards, n.monitorLogLinks, n.syncErasureClock, n.records.deleteSupersededRecords, n.records.followAliases, n.records.watchManifests, n.snapshots.Run} {
 		n.goroutines.Go(func() { run(workContext) })
 	}
 	<-ctx.Done()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -22,8 +23,9 @@ import (
 
 const (
 	// recordInterval is the least time between two periodic checkpoint records of a collection.
-	recordInterval  = time.Second
-	recordOperation = "record_checkpoints"
+	recordInterval       = time.Second
+	maxConcurrentSamples = 32
+	recordOperation      = "record_checkpoints"
 	// maxHeadsTimeout applies to the heads that a snapshot or a drop needs, which a slow link must only delay.
 	maxHeadsTimeout = time.Minute
 	// catalogID stands for the catalogs among the collections to clean up. No collection has this ID.
@@ -37,10 +39,13 @@ type checkpointRecorder struct {
 	// writtenCollections holds the ID of each collection that got a record from this node since the last cleanup.
 	writtenCollections sync.Map
 	cleanupNeeded      wait.Signal
+	// followers maps a collection ID to its *checkpointFollower.
+	followers     sync.Map
+	samplePermits *semaphore.Weighted
 }
 
 func newCheckpointRecorder(n *flushNode) *checkpointRecorder {
-	r := &checkpointRecorder{node: n, cleanupNeeded: wait.NewSignal()}
+	r := &checkpointRecorder{node: n, cleanupNeeded: wait.NewSignal(), samplePermits: semaphore.NewWeighted(maxConcurrentSamples)}
 	r.writer = completeness.NewWriter(n.environment.Store, n.runtime.Meta, func() { r.scheduleCleanup(catalogID) })
 	return r
 }
@@ -94,6 +99,27 @@ func (r *checkpointRecorder) followAliases(ctx context.Context) {
 	}
 }
 
+// checkpointFollower is the state of one call of followCheckpoints.
+type checkpointFollower struct {
+	tracker      *completeness.Tracker
+	updateNeeded wait.Signal
+}
+
+func (f *checkpointFollower) raiseCheckpoint(shardIndex uint32, checkpoint uint64) {
+	if f.tracker.RaiseCheckpoint(shardIndex, checkpoint) {
+		f.updateNeeded.Notify()
+	}
+}
+
+// watchManifests passes the commits to all followers through one watch, until ctx ends.
+func (r *checkpointRecorder) watchManifests(ctx context.Context) {
+	r.node.runtime.Meta.WatchManifests(ctx, func(id shard.ID, committed manifest.Manifest) {
+		if follower, exists := r.followers.Load(id.Collection); exists {
+			follower.(*checkpointFollower).raiseCheckpoint(id.Index, committed.Checkpoint)
+		}
+	})
+}
+
 // followCheckpoints records a collection's checkpoints once, and again whenever they rise, until ctx ends. It runs on the
 // owner of shard 0, and makes no request while the collection is idle.
 func (r *checkpointRecorder) followCheckpoints(ctx context.Context, collection *ownedCollection) {
@@ -104,17 +130,23 @@ func (r *checkpointRecorder) followCheckpoints(ctx context.Context, collection *
 	}
 	runtime, schema := r.node.runtime, collection.schema
 	tracker, updateNeeded := completeness.NewTracker(schema.ShardCount), wait.NewSignal()
+	follower := &checkpointFollower{tracker, updateNeeded}
+	r.followers.Store(schema.Id, follower)
+	defer r.followers.CompareAndDelete(schema.Id, follower)
 	collection.writers.Go(func() {
-		runtime.Meta.WatchCollectionManifests(ctx, schema.Id, func(id shard.ID, committed manifest.Manifest) {
-			if tracker.RaiseCheckpoint(id.Index, committed.Checkpoint) {
-				updateNeeded.Notify()
+		// The only error is the end of ctx.
+		_ = r.node.retryOperation(ctx, recordOperation, schema.Name, func(ctx context.Context) error {
+			manifests, err := runtime.Meta.ListManifests(ctx, schema.Id)
+			for shardIndex, committed := range manifests {
+				follower.raiseCheckpoint(shardIndex, committed.Checkpoint)
 			}
+			return err
 		})
 	})
 	var recordedCheckpoints []uint64
 	var recordedMillis int64
 	for {
-		if tracker.AdvanceTime(time.Now(), func() ([]uint64, error) { return r.readHeads(ctx, schema, recordInterval) }) != nil {
+		if tracker.AdvanceTime(time.Now(), func() ([]uint64, error) { return r.sampleHeads(ctx, schema) }) != nil {
 			updateNeeded.Notify()
 		}
 		if checkpoints, millis := tracker.GetProgress(); millis != recordedMillis || !slices.Equal(checkpoints, recordedCheckpoints) {
@@ -137,6 +169,15 @@ func (r *checkpointRecorder) storeCheckpointRecord(ctx context.Context, schema *
 	if err != nil {
 		r.node.reportFailure(ctx, recordOperation, schema.Name, err)
 	}
+}
+
+// sampleHeads is readHeads for the periodic records, which all collections repeat during an outage of the log.
+func (r *checkpointRecorder) sampleHeads(ctx context.Context, schema *metapb.Collection) ([]uint64, error) {
+	if err := r.samplePermits.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.samplePermits.Release(1)
+	return r.readHeads(ctx, schema, recordInterval)
 }
 
 func (r *checkpointRecorder) readHeads(ctx context.Context, schema *metapb.Collection, timeout time.Duration) ([]uint64, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
@@ -74,20 +75,27 @@ func (w *shardWorker) runEpochs(ctx context.Context) {
 
 // runEpoch fences the shard and serves it. It returns the reason why the epoch ended.
 func (w *shardWorker) runEpoch(ctx context.Context) error {
-	runtime := w.node.runtime
-	// Safety does not depend on this check. It keeps a node with an outdated placement from fencing the real owner.
-	state, err := runtime.Catalog.Sync(ctx)
-	if err != nil {
-		return err
-	}
-	if !w.node.isAssigned(state, w.id) {
-		return errors.New("the shard is not assigned to this node")
-	}
-	current, err := runtime.Meta.FenceShard(ctx, w.id, runtime.Name)
+	current, err := w.fenceShard(ctx)
 	if err != nil {
 		return err
 	}
 	return newEpochDriver(w, shardowner.New(w.buildMachineConfig(), current, w.node.clock.Now())).run(ctx)
+}
+
+func (w *shardWorker) fenceShard(ctx context.Context) (manifest.Manifest, error) {
+	runtime := w.node.runtime
+	if _, err := runtime.Catalog.Sync(ctx); err != nil {
+		return manifest.Manifest{}, err
+	}
+	if err := w.node.fencePermits.Acquire(ctx, 1); err != nil {
+		return manifest.Manifest{}, err
+	}
+	defer w.node.fencePermits.Release(1)
+	// Safety does not depend on this check. It keeps a node with an outdated placement from fencing the real owner.
+	if !w.node.isAssigned(runtime.Catalog.GetState(), w.id) {
+		return manifest.Manifest{}, errors.New("the shard is not assigned to this node")
+	}
+	return runtime.Meta.FenceShard(ctx, w.id, runtime.Name)
 }
 
 func (w *shardWorker) buildMachineConfig() shardowner.Config {

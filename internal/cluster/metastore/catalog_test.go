@@ -3,6 +3,7 @@ package metastore_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +23,11 @@ func createCollection(t *testing.T, server *metatest.Server, name string) *metap
 	collection, err := server.Catalog.CreateCollection(t.Context(), &metapb.Collection{Name: name, Dimension: 4, ShardCount: 8}, nil)
 	require.NoError(t, err)
 	return collection
+}
+
+func putPlacement(t *testing.T, server *metatest.Server, readState *metastore.CatalogState, collectionID uint64, placement *metapb.Placement) error {
+	_, err := server.Store.PutPlacements(t.Context(), readState, map[uint64]*metapb.Placement{collectionID: placement})
+	return err
 }
 
 func syncCatalog(t *testing.T, server *metatest.Server) *metastore.CatalogState {
@@ -88,7 +94,7 @@ func TestDropReservesTheNameUntilCompleted(t *testing.T) {
 	require.Empty(t, pending.CollectionsByName)
 	require.Empty(t, pending.Placements)
 	require.NotNil(t, pending.PendingDrops[dropped.Id].Placement)
-	require.ErrorIs(t, server.Store.PutPlacement(t.Context(), pending, dropped.Id, &metapb.Placement{}), metastore.ErrConflict)
+	require.ErrorIs(t, putPlacement(t, server, pending, dropped.Id, &metapb.Placement{}), metastore.ErrConflict)
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
 	_, err := server.Catalog.CreateCollection(ctx, dropped, nil)
@@ -181,7 +187,7 @@ func TestElectionFencesThePreviousCoordinator(t *testing.T) {
 	readState = waitForCatalog(t, server.Catalog, func(s *metastore.CatalogState) bool { return !s.LiveNodes["meta-0"] })
 	require.NoError(t, server.Store.ElectCoordinator(t.Context(), readState, "meta-1"))
 	require.ErrorIs(t, server.Store.ElectCoordinator(t.Context(), readState, "meta-2"), metastore.ErrConflict)
-	require.ErrorIs(t, server.Store.PutPlacement(t.Context(), readState, collection.Id, &metapb.Placement{}), metastore.ErrConflict)
+	require.ErrorIs(t, putPlacement(t, server, readState, collection.Id, &metapb.Placement{}), metastore.ErrConflict)
 }
 
 func TestPutPlacementStoresTheLargestCollectionAndRefusesAStaleReadState(t *testing.T) {
@@ -198,9 +204,24 @@ func TestPutPlacementStoresTheLargestCollectionAndRefusesAStaleReadState(t *test
 		placement.Shards = append(placement.Shards, &metapb.ShardPlacement{FlushNode: names[0], QueryNodes: names[1:]})
 	}
 	readState := syncCatalog(t, server)
-	require.NoError(t, server.Store.PutPlacement(t.Context(), readState, collection.Id, placement))
-	require.ErrorIs(t, server.Store.PutPlacement(t.Context(), readState, collection.Id, &metapb.Placement{}), metastore.ErrConflict)
+	require.NoError(t, putPlacement(t, server, readState, collection.Id, placement))
+	require.ErrorIs(t, putPlacement(t, server, readState, collection.Id, &metapb.Placement{}), metastore.ErrConflict)
 	require.True(t, placement.EqualVT(syncCatalog(t, server).Placements[collection.Id]))
+}
+
+func TestPutPlacementsSharesTransactions(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	placements := map[uint64]*metapb.Placement{}
+	for index := range 100 {
+		placements[createCollection(t, server, fmt.Sprint("photos", index)).Id] = &metapb.Placement{}
+	}
+	storedCount, err := server.Store.PutPlacements(t.Context(), syncCatalog(t, server), placements)
+	require.NoError(t, err)
+	require.Equal(t, len(placements), storedCount)
+	revisions := slices.Sorted(maps.Values(syncCatalog(t, server).PlacementRevisions))
+	require.Len(t, revisions, len(placements))
+	require.Len(t, slices.Compact(revisions), 3)
 }
 
 func TestConcurrentSyncsSeeTheirOwnWrites(t *testing.T) {

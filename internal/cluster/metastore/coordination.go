@@ -40,16 +40,33 @@ func (s *Store) HandOverCoordinator(ctx context.Context, readState *CatalogState
 	return s.commitDecision(ctx, readState, nil, clientv3.OpPut(coordinatorKey, successor))
 }
 
-// PutPlacement stores a collection's placement. It returns ErrConflict if the collection was dropped,
-// or if its placement or the coordinator changed after readState.
-func (s *Store) PutPlacement(ctx context.Context, readState *CatalogState, collectionID uint64, placement *metapb.Placement) error {
-	value, err := encodePlacement(placement)
-	if err != nil {
-		return err
+// A transaction has two conditions for each placement. etcd allows 128 conditions and 1.5 MiB.
+const (
+	maxPlacementBatchCount = 48
+	maxPlacementBatchBytes = 256 << 10
+)
+
+// PutPlacements stores placements by collection ID, in few transactions, because every node rebuilds its state for each. It stops
+// with ErrConflict if a collection was dropped, or if its placement or the coordinator changed after readState.
+func (s *Store) PutPlacements(ctx context.Context, readState *CatalogState, placements map[uint64]*metapb.Placement) (storedCount int, _ error) {
+	var batch transaction
+	var batchBytes int
+	for collectionID, placement := range placements {
+		value, err := encodePlacement(placement)
+		if err != nil {
+			return storedCount, err
+		}
+		key := formatCollectionKey(placementPrefix, collectionID)
+		batch.conditions = append(batch.conditions, requireNoWriteAfter(key, readState.Revision), requireNotDropped(collectionID))
+		batch.onSuccess, batchBytes = append(batch.onSuccess, clientv3.OpPut(key, string(value))), batchBytes+len(value)
+		if count := len(batch.onSuccess); count == maxPlacementBatchCount || batchBytes >= maxPlacementBatchBytes || storedCount+count == len(placements) {
+			if err := s.commitDecision(ctx, readState, batch.conditions, batch.onSuccess...); err != nil {
+				return storedCount, err
+			}
+			storedCount, batch, batchBytes = storedCount+count, transaction{}, 0
+		}
 	}
-	key := formatCollectionKey(placementPrefix, collectionID)
-	conditions := []clientv3.Cmp{requireNoWriteAfter(key, readState.Revision), requireNotDropped(collectionID)}
-	return s.commitDecision(ctx, readState, conditions, clientv3.OpPut(key, string(value)))
+	return storedCount, nil
 }
 
 // CompleteDrop frees the name and deletes the placement of a collection in readState.PendingDrops.

@@ -31,3 +31,6 @@ func (s *Store) ReplayEvents(events []*clientv3.Event) (history []*CatalogState)
 	}
 	return history
 }
+
+// CancelCalls ends the calls and watches, as a change of endpoint does.
+func (s *Store) CancelCalls() { s.etcd.endpoints.cancelCalls(s.etcd.endpoints.selected.Load().client) }

@@ -98,9 +98,20 @@ func (s *Store) CommitManifest(ctx context.Context, id shard.ID, next manifest.M
 	return nil
 }
 
+// maxManifestReads bounds the concurrent reads of a node, which at its start makes one for each shard.
+const maxManifestReads = 32
+
+func (s *Store) readManifestRange(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	if err := s.manifestReadPermits.Acquire(ctx, 1); err != nil {
+		return nil, fmt.Errorf("meta nodes did not answer: %w", err)
+	}
+	defer s.manifestReadPermits.Release(1)
+	return s.etcd.readRange(ctx, key, options...)
+}
+
 // GetManifest reads the last committed manifest linearizably. It returns the zero value if there is none.
 func (s *Store) GetManifest(ctx context.Context, id shard.ID) (manifest.Manifest, error) {
-	stored, err := s.etcd.readRange(ctx, manifestPrefix+id.String())
+	stored, err := s.readManifestRange(ctx, manifestPrefix+id.String())
 	if err != nil || stored.Count == 0 {
 		return manifest.Manifest{}, err
 	}
@@ -109,7 +120,7 @@ func (s *Store) GetManifest(ctx context.Context, id shard.ID) (manifest.Manifest
 
 // ListManifests reads a collection's committed manifests linearizably, by shard index.
 func (s *Store) ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error) {
-	listing, err := s.etcd.readRange(ctx, formatCollectionKey(manifestPrefix, collectionID), clientv3.WithPrefix())
+	listing, err := s.readManifestRange(ctx, formatCollectionKey(manifestPrefix, collectionID), clientv3.WithPrefix())
 	if err != nil {
 		return nil, err
 	}
@@ -137,11 +148,6 @@ func (s *Store) VisitManifests(ctx context.Context, onManifest func(shard.ID, ma
 		manifestObserver{store: s, onManifest: onManifest}.applyListing(listing.Kvs, listing.Header.Revision)
 	}
 	return err
-}
-
-// WatchCollectionManifests is WatchManifests for one collection.
-func (s *Store) WatchCollectionManifests(ctx context.Context, collectionID uint64, onManifest func(shard.ID, manifest.Manifest)) {
-	s.etcd.followPrefix(ctx, formatCollectionKey(manifestPrefix, collectionID), manifestObserver{store: s, onManifest: onManifest})
 }
 
 type manifestObserver struct {

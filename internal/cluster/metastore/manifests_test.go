@@ -97,6 +97,30 @@ func TestWatchManifestsDoesNotListAgainAfterCommit(t *testing.T) {
 	requireEachCommitDeliveredOnce(t, metatest.Start(t).Store, func() {})
 }
 
+func TestWatchManifestsDoesNotListAgainAfterAChangeOfEndpoint(t *testing.T) {
+	t.Parallel()
+	store := metatest.Start(t).Store
+	requireEachCommitDeliveredOnce(t, store, store.CancelCalls)
+}
+
+func TestWatchListsAgainIfItsRevisionIsCompacted(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	createCollection(t, server, "before")
+	etcd := openEtcdClient(t, server)
+	var revision int64
+	for range 3 {
+		response, err := etcd.Put(t.Context(), "/unwatched", "")
+		require.NoError(t, err)
+		revision = response.Header.Revision
+	}
+	_, err := etcd.Compact(t.Context(), revision)
+	require.NoError(t, err)
+	server.Store.CancelCalls()
+	createCollection(t, server, "after")
+	require.Len(t, syncCatalog(t, server).Collections, 2)
+}
+
 // A Store probes its endpoint as soon as it opens, and that answer can be processed after later ones.
 func TestLateAnswerFromBeforeBootstrapEndsNoWatch(t *testing.T) {
 	t.Parallel()

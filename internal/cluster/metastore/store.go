@@ -53,7 +53,8 @@ type Store struct {
 	// readWallClock gives the times that records display. No deletion and no order depends on it.
 	readWallClock func() time.Time
 	// localCopy is nil without Config.LocalCopyPath.
-	localCopy *localCopy
+	localCopy           *localCopy
+	manifestReadPermits *semaphore.Weighted
 }
 
 // Open returns a Store without waiting for a connection. The Store outlives ctx, until Close.
@@ -66,8 +67,9 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		return nil, err
 	}
 	store := &Store{
-		etcd:          etcdConnection{logger: config.Logger, endpoints: endpoints, history: historyGuard{logger: config.Logger, onRecovery: config.OnRecovery}},
-		readWallClock: time.Now,
+		etcd:                etcdConnection{logger: config.Logger, endpoints: endpoints, history: historyGuard{logger: config.Logger, onRecovery: config.OnRecovery}},
+		readWallClock:       time.Now,
+		manifestReadPermits: semaphore.NewWeighted(maxManifestReads),
 	}
 	store.etcd.lifetime, store.etcd.cancel = context.WithCancel(SkipConfirmation(context.WithoutCancel(ctx)))
 	if config.ReadLogGeneration != nil {

@@ -137,12 +137,10 @@ func (c *coordinator) updatePlacements(ctx context.Context, catalogState *metast
 	if len(changes) == 0 && !hasMoves && len(state.FailedIndexes) == 0 {
 		c.term.stableRevision, c.term.stableNodes = catalogState.Revision, nodes
 	}
-	for id, next := range changes {
-		if err := c.runtime.Meta.PutPlacement(ctx, catalogState, id, next); err != nil {
-			return err
-		}
+	storedCount, err := c.runtime.Meta.PutPlacements(ctx, catalogState, changes)
+	if storedCount > 0 {
 		c.term.lastWriteTime = time.Now()
-		c.placementWrites.Inc()
+		c.placementWrites.Add(float64(storedCount))
 	}
-	return nil
+	return err
 }

@@ -76,7 +76,7 @@ func (s *Server) PutPlacement(t testing.TB, collectionID uint64, placement *meta
 	for attemptCount := 1; ; attemptCount++ {
 		state, err := s.Catalog.Sync(t.Context())
 		require.NoError(t, err)
-		err = s.Store.PutPlacement(t.Context(), state, collectionID, placement)
+		_, err = s.Store.PutPlacements(t.Context(), state, map[uint64]*metapb.Placement{collectionID: placement})
 		if !errors.Is(err, metastore.ErrConflict) || attemptCount == maxAttemptCount {
 			require.NoError(t, err)
 			return
