@@ -174,6 +174,28 @@ func TestReadHeadsAnswersShardsIndependently(t *testing.T) {
 	require.NoError(t, receiveValue(t, result))
 }
 
+func TestAnnouncementRepeatsAFailedReadOnlyForANewTerm(t *testing.T) {
+	client, first, _ := startClient(t)
+	group := getGroupID(testCollection, 0)
+	announceTerm := func(term uint64) {
+		first.announceLeadership(0, term)
+		require.Eventually(t, func() bool { return client.GetLeadership(group).Term == term }, time.Minute, time.Millisecond)
+	}
+	unanswered := map[uint32]headAttempt{0: {}}
+	failNextRequest := func(repeatsFailed bool) {
+		requests := client.assignHeadRequests(testCollection, unanswered, repeatsFailed)
+		require.Len(t, requests, 1)
+		require.Empty(t, client.assignHeadRequests(testCollection, unanswered, true), "the request is in flight")
+		applyHeadsReply(headsReply{&logpb.ReadHeadsResponse{FailedShards: []uint32{0}}, client.leaders.getPeer(group)}, HeadsRequest{}, unanswered)
+		require.Empty(t, client.assignHeadRequests(testCollection, unanswered, false), "the leadership is unchanged")
+	}
+	announceTerm(1)
+	failNextRequest(false)
+	failNextRequest(true)
+	announceTerm(2)
+	failNextRequest(false)
+}
+
 func TestRecordsArePacked(t *testing.T) {
 	write := record.Write{WriteHeader: record.WriteHeader{PayloadHash: 7}, Rows: []record.Row{{Key: []byte("a"), Vector: make([]byte, 4*testCollection.Dimension)}}}
 	call := new(Client).newAppendCall(testCollection, []Write{{Write: write}}, nil)

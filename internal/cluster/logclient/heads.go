@@ -20,6 +20,19 @@ type HeadsRequest struct {
 	OnHead func(shard uint32, head uint64)
 }
 
+// A failed request is repeated after a fraction of the call's age, or as soon as the shard has a new leader.
+const (
+	headBackoffDivisor = 8
+	maxHeadBackoff     = 500 * time.Millisecond
+)
+
+// headAttempt is the last request for one shard's head. The zero value means none.
+type headAttempt struct {
+	peer      *peer
+	term      uint64
+	hasFailed bool
+}
+
 // headsReply is a response of one log node.
 type headsReply struct {
 	*logpb.ReadHeadsResponse
@@ -31,32 +44,32 @@ type headsReply struct {
 func (c *Client) ReadHeads(ctx context.Context, collection *metapb.Collection, request HeadsRequest) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// unanswered maps a shard to the peer that is being asked, or to nil.
-	unanswered := make(map[uint32]*peer, len(request.Shards))
+	unanswered := make(map[uint32]headAttempt, len(request.Shards))
 	for _, shard := range request.Shards {
-		unanswered[shard] = nil
+		unanswered[shard] = headAttempt{}
 	}
 	replies := make(chan headsReply)
-	ticker := time.NewTicker(retryInterval)
-	defer ticker.Stop()
-	askLeaders := func() <-chan struct{} {
+	startTime, timer := time.Now(), time.NewTimer(retryInterval)
+	defer timer.Stop()
+	askLeaders := func(repeatsFailed bool) <-chan struct{} {
 		changed := c.leaders.getChanged()
-		for p, peerRequest := range c.assignHeadRequests(collection, unanswered) {
+		for p, peerRequest := range c.assignHeadRequests(collection, unanswered, repeatsFailed) {
 			go p.readHeads(ctx, peerRequest, replies)
 		}
 		return changed
 	}
-	for changed := askLeaders(); len(unanswered) > 0; {
+	for changed := askLeaders(false); len(unanswered) > 0; {
 		select {
 		case reply := <-replies:
 			applyHeadsReply(reply, request, unanswered)
 		case <-changed:
-			changed = askLeaders()
-		case <-ticker.C:
+			changed = askLeaders(false)
+		case <-timer.C:
 			if c.getCatalogState().Dropped[collection.Id] {
 				return ErrDropped
 			}
-			changed = askLeaders()
+			changed = askLeaders(true)
+			timer.Reset(min(max(time.Since(startTime)/headBackoffDivisor, retryInterval), maxHeadBackoff))
 		case <-ctx.Done():
 			return fmt.Errorf("no log leader confirmed the head of %d shards, including shard %d: %w",
 				len(unanswered), slices.Min(slices.Collect(maps.Keys(unanswered))), ctx.Err())
@@ -65,26 +78,28 @@ func (c *Client) ReadHeads(ctx context.Context, collection *metapb.Collection, r
 	return nil
 }
 
-// assignHeadRequests builds requests for the unanswered shards whose current leader is not being asked.
-func (c *Client) assignHeadRequests(collection *metapb.Collection, unanswered map[uint32]*peer) map[*peer]*logpb.ReadHeadsRequest {
+// assignHeadRequests builds requests for the unanswered shards whose current leader has not been asked, or with repeatsFailed has failed.
+// The announcements of other groups thus repeat no request: while thousands elect a leader, one arrives every millisecond.
+func (c *Client) assignHeadRequests(collection *metapb.Collection, unanswered map[uint32]headAttempt, repeatsFailed bool) map[*peer]*logpb.ReadHeadsRequest {
 	peerRequests := map[*peer]*logpb.ReadHeadsRequest{}
-	for shard, asked := range unanswered {
-		target := c.leaders.getPeer(getGroupID(collection, shard))
-		if target == nil || target == asked {
+	for shard, attempt := range unanswered {
+		target := c.leaders.getLeader(getGroupID(collection, shard))
+		isRepeatDue := attempt.hasFailed && (repeatsFailed || target.term != attempt.term)
+		if target.peer == nil || target.peer == attempt.peer && !isRepeatDue {
 			continue
 		}
-		unanswered[shard] = target
-		peerRequest := peerRequests[target]
+		unanswered[shard] = headAttempt{peer: target.peer, term: target.term}
+		peerRequest := peerRequests[target.peer]
 		if peerRequest == nil {
 			peerRequest = &logpb.ReadHeadsRequest{CollectionId: collection.Id}
-			peerRequests[target] = peerRequest
+			peerRequests[target.peer] = peerRequest
 		}
 		peerRequest.Shards = append(peerRequest.Shards, shard)
 	}
 	return peerRequests
 }
 
-func applyHeadsReply(reply headsReply, request HeadsRequest, unanswered map[uint32]*peer) {
+func applyHeadsReply(reply headsReply, request HeadsRequest, unanswered map[uint32]headAttempt) {
 	for index, shard := range reply.Shards {
 		if _, ok := unanswered[shard]; ok {
 			delete(unanswered, shard)
@@ -92,8 +107,9 @@ func applyHeadsReply(reply headsReply, request HeadsRequest, unanswered map[uint
 		}
 	}
 	for _, shard := range reply.FailedShards {
-		if unanswered[shard] == reply.peer {
-			unanswered[shard] = nil
+		if attempt := unanswered[shard]; attempt.peer == reply.peer {
+			attempt.hasFailed = true
+			unanswered[shard] = attempt
 		}
 	}
 }
