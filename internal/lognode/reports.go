@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -24,12 +25,8 @@ type reportServer struct {
 
 // GetReplicaReport implements metapb.ReplicaReporterServer.
 func (s *reportServer) GetReplicaReport(ctx context.Context, request *metapb.GetReplicaReportRequest) (*metapb.ReplicaReport, error) {
-	groups, err := collectFromGroups(ctx, s.node, func(g *group.Group) (*metapb.GroupReport, bool) {
-		if g.GetID().Collection != request.CollectionId {
-			return nil, false
-		}
-		return group.ReportMembers(g)
-	})
+	listGroups := func(w *group.Worker) iter.Seq[*group.Group] { return w.ListCollectionGroups(request.CollectionId) }
+	groups, err := collectFromListedGroups(ctx, s.node, listGroups, group.ReportMembers)
 	return &metapb.ReplicaReport{Groups: groups, LogCondition: s.node.host.GetCondition()}, err
 }
 

@@ -22,8 +22,9 @@ import (
 const (
 	// peerCallTimeout bounds one call of verificationOperations to a peer.
 	peerCallTimeout = 2 * time.Second
-	// maxDescribeCalls is the number of concurrent DescribeReplicas calls to one node.
-	maxDescribeCalls     = 16
+	// maxDescribeCalls is the number of concurrent DescribeReplicas calls to one node. Each waits for a round of every worker,
+	// which is long while thousands of groups elect a leader.
+	maxDescribeCalls     = 128
 	metadataWriteTimeout = 3 * time.Second
 )
 

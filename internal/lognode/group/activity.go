@@ -28,6 +28,8 @@ type activityState struct {
 	// appliedIndex and placement are as of the previous tick.
 	appliedIndex uint64
 	placement    *metapb.Placement
+	// applyTick is the worker's tick at which appliedIndex last changed.
+	applyTick uint64
 }
 
 // activate may be called from any goroutine.
@@ -36,6 +38,9 @@ func (g *Group) activate() { g.activity.isRequested.Store(true) }
 // updateActivity runs on each worker tick, and reports whether the group is active.
 func (g *Group) updateActivity() bool {
 	state, placement := &g.activity, g.collection.placement.Load()
+	if g.state.appliedIndex != state.appliedIndex {
+		state.applyTick = g.worker.tickCount
+	}
 	hasWork := g.leaderID == raft.None || g.isServing() && len(g.leader.proposals.batches) > 0 || g.role == raft.StateLeader && !g.isServing()
 	if state.isRequested.Swap(false) || hasWork || g.state.appliedIndex != state.appliedIndex || placement != state.placement {
 		state.remainingTicks, state.appliedIndex, state.placement = activeTicks, g.state.appliedIndex, placement

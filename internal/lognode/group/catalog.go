@@ -27,6 +27,7 @@ type Catalog struct {
 	checkpoints checkpointTable
 	// openingCount is the number of queued calls of Worker.startGroup.
 	openingCount atomic.Int64
+	openedCount  atomic.Uint64
 }
 
 func (t *Catalog) init(host *Host, random *rand.Rand) {
@@ -109,6 +110,9 @@ func (t *Catalog) ListGroups() iter.Seq[*Group] {
 
 // IsOpeningGroups reports whether ListGroups may still omit replicas of the applied catalog.
 func (t *Catalog) IsOpeningGroups() bool { return t.openingCount.Load() > 0 }
+
+// GetOpenedCount returns a number that increases after ListGroups has gained a replica.
+func (t *Catalog) GetOpenedCount() uint64 { return t.openedCount.Load() }
 
 // ListCollectionIDs returns the placed collections and those with stored replicas. It must not run concurrently with Apply.
 func (t *Catalog) ListCollectionIDs() []uint64 {

@@ -23,6 +23,9 @@ const (
 	// fastElectionTicks is the time without a leader during which a replica repeats its pre-vote on every
 	// tick and breaks ties by replica ID.
 	fastElectionTicks = 20
+	// A node repeats at most about maxCampaignsPerTick pre-votes, or maxRivalCampaignsPerTick in groups whose preferred leader is available.
+	maxCampaignsPerTick      = 800
+	maxRivalCampaignsPerTick = 100
 )
 
 type entryID struct{ term, index uint64 }
@@ -54,13 +57,32 @@ func (e *election) scheduleFirstCampaign() {
 
 func (e *election) tickWithoutLeader() {
 	e.leaderlessTicks++
+	if e.group.awaitsLastLeader() {
+		e.delayTicks = reconnectionDelayTicks
+		return
+	}
 	// The time that the local disk takes to store a vote does not count against the election.
 	if e.group.pendingWriteCount > 0 {
 		return
 	}
-	if e.delayTicks--; e.delayTicks <= 0 && !e.group.raft.HasReady() {
+	if e.delayTicks--; e.delayTicks <= -e.getBackoffTicks() && !e.group.raft.HasReady() {
 		e.campaign()
 	}
+}
+
+// getBackoffTicks bounds the node's rate of repeated pre-votes, which with thousands of leaderless groups would leave no CPU time for
+// their elections. It also lets the preferred leader win, which saves the election of a transfer (journal/many-elections.md).
+func (e *election) getBackoffTicks() int {
+	g := e.group
+	leaderlessCount := g.worker.leaderlessCount * len(g.host.Workers)
+	if nodes := g.GetPlacement().GetNodes(); leaderlessCount >= maxRivalCampaignsPerTick && len(nodes) > 0 {
+		for _, p := range g.router.routes {
+			if p.name == nodes[0] && p.IsAvailable() {
+				return leaderlessCount / maxRivalCampaignsPerTick
+			}
+		}
+	}
+	return leaderlessCount / maxCampaignsPerTick
 }
 
 // needsHeartbeat reports whether an available follower is a tick behind, which a lost message can cause,

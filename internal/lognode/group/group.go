@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 
@@ -58,11 +59,12 @@ type Group struct {
 	maxMembershipIndex uint64
 	state              stateMachine
 	// leader is nil unless this replica leads and has applied an entry of its own term.
-	leader   *leader
-	election election
-	router   messageRouter
-	activity activityState
-	erasure  erasureDeadline
+	leader    *leader
+	election  election
+	router    messageRouter
+	activity  activityState
+	isolation isolationState
+	erasure   erasureDeadline
 	// waitingSubscriptions have consumed an entry that the replica has not applied yet.
 	waitingSubscriptions []*Subscription
 	// pendingWriteCount is the number of storage appends whose responses are outstanding.
@@ -169,6 +171,7 @@ func (g *Group) processReady() {
 func (g *Group) observeState(softState *raft.SoftState, hardState *raftpb.HardState) {
 	if softState != nil {
 		g.role, g.leaderID = softState.RaftState, softState.Lead
+		g.isolation.lastLeaderID = cmp.Or(g.leaderID, g.isolation.lastLeaderID)
 		if g.role != raft.StateLeader {
 			g.endLeadership()
 		}
@@ -261,6 +264,7 @@ func (g *Group) handleStorageResponses(messages []*raftpb.Message) {
 }
 
 func (g *Group) tick(slow bool) {
+	g.updateIsolation()
 	if g.leaderID == raft.None {
 		g.election.tickWithoutLeader()
 		return
@@ -270,7 +274,7 @@ func (g *Group) tick(slow bool) {
 		if err := g.leader.tick(); err != nil {
 			g.abort(err)
 		}
-		if g.isClosed() {
+		if g.isClosed() || g.skipsTick(slow) {
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 )
 
@@ -103,4 +104,19 @@ func TestVoteRequestWaitsUntilItsTermIsDurable(t *testing.T) {
 	require.NoError(t, g.routeMessage(request))
 	require.Empty(t, g.worker.output.messages)
 	require.Equal(t, []*raftpb.Message{request}, g.worker.output.responses[0].messages)
+}
+
+func TestRepeatedCampaignsBackOffWithTheNumberOfLeaderlessGroups(t *testing.T) {
+	countTicksUntilCampaign := func(leaderlessCount int, preferredNode string) (tickCount int) {
+		g := newIdleGroup(t)
+		g.collection, g.worker.leaderlessCount = &Collection{}, leaderlessCount
+		g.collection.placement.Store(&metapb.Placement{Groups: []*metapb.GroupPlacement{{Nodes: []string{preferredNode}}}})
+		for g.election.delayTicks = 1; g.raft.BasicStatus().RaftState == raft.StateFollower; tickCount++ {
+			g.election.tickWithoutLeader()
+		}
+		return tickCount
+	}
+	require.Equal(t, 1, countTicksUntilCampaign(1, "other"))
+	require.Equal(t, 11, countTicksUntilCampaign(8000, "absent"))
+	require.Equal(t, 81, countTicksUntilCampaign(8000, "other"))
 }

@@ -38,7 +38,9 @@ func GetStatus(g *Group) Status {
 	if !result.IsMoveSource && !slices.Contains(placement.Nodes, g.host.config.Name) {
 		return result
 	}
-	if result.LacksLeader = g.leaderID == raft.None; result.LacksLeader {
+	if g.hasOutlastedQuorum() {
+		result.LeaderID, result.LacksLeader, result.IsCatchingUp = raft.None, true, !result.IsFrozen && g.isolation.tickCount <= electionTicks+fastElectionTicks
+	} else if result.LacksLeader = g.leaderID == raft.None; result.LacksLeader {
 		result.IsCatchingUp = !result.IsFrozen && (g.election.leaderlessTicks <= fastElectionTicks || g.awaitsReachableNodes())
 	} else {
 		member := membership.FindMember(g.state.membership, g.replicaID)
@@ -104,7 +106,7 @@ func DescribeUnappliedEntries(g *Group, description *peerpb.ReplicaDescription) 
 // ReportMembers describes the members for the coordinator. It returns false unless g is a serving leader with a
 // settled membership.
 func ReportMembers(g *Group) (*metapb.GroupReport, bool) {
-	if !g.isServing() || g.leader.proposals.membershipIndex > g.state.appliedIndex {
+	if !g.isServing() || g.hasOutlastedQuorum() || g.leader.proposals.membershipIndex > g.state.appliedIndex {
 		return nil, false
 	}
 	report := &metapb.GroupReport{Group: g.id.Index}
@@ -131,7 +133,7 @@ type HealthReport struct {
 
 // ReportHealth returns false unless g is a serving leader. An expectedIndex of 0 stands for the commit index.
 func ReportHealth(g *Group, expectedIndex uint64) (HealthReport, bool) {
-	if !g.isServing() {
+	if !g.isServing() || g.hasOutlastedQuorum() {
 		return HealthReport{}, false
 	}
 	expectedIndex = cmp.Or(expectedIndex, g.commitIndex)

@@ -97,6 +97,7 @@ func (w *Worker) openGroup(c *Collection, storage *logstore.Group) error {
 	}
 	w.groups[g.id], w.orderedGroups = g, append(w.orderedGroups, g)
 	c.groups[g.id.Index].Store(g)
+	w.host.Catalog.openedCount.Add(1)
 	w.host.metrics.Replicas.Inc()
 	g.election.scheduleFirstCampaign()
 	g.markDirty()

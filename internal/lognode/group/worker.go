@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
@@ -43,6 +45,8 @@ type Worker struct {
 	now         time.Time
 	tickCount   uint64
 	dirtyGroups []*Group
+	// leaderlessCount is the number of unfrozen groups that had no leader at the last tick.
+	leaderlessCount int
 	// noticeQueue includes every messageRouter that holds a commit notice. The notice timer runs while it is not empty.
 	noticeQueue []*messageRouter
 	// These buffers are reused between calls.
@@ -113,11 +117,15 @@ func (w *Worker) removeGroup(g *Group) {
 func (w *Worker) tickGroups() {
 	w.tickCount++
 	slow := w.tickCount%ticksPerSlowTick == 0
-	areAllActive := w.host.areAllGroupsActive()
+	areAllActive, leaderlessCount := w.host.areAllGroupsActive(), 0
+	defer func() { w.leaderlessCount = leaderlessCount }()
 	for _, g := range w.orderedGroups {
 		isActive := g.updateActivity() || areAllActive
 		if g.collection.frozen.Load() || !isActive && w.tickCount%ticksPerIdleTick != 0 {
 			continue
+		}
+		if g.leaderID == raft.None {
+			leaderlessCount++
 		}
 		g.tick(slow)
 		if slow && !g.isClosed() && (isActive || w.tickCount%ticksPerIdleMaintenance == 0) {

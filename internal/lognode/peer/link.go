@@ -61,6 +61,10 @@ func Connect(ctx context.Context, config Config, peer *group.Peer) *Link {
 	l := &Link{ctx: ctx, config: config, peer: peer, appends: newSender(config), control: newSender(config), probeDue: wait.NewSignal()}
 	for _, s := range []*sender{l.appends, l.control} {
 		go l.repeatStream(l.dialPeer, func(ctx context.Context, connection *grpc.ClientConn) error {
+			// A connection that was begun during a partition would outlast it by TCP's backoff, while the peer already counts as available.
+			if err := wait.PollUntil(ctx, ReconnectDelay, peer.IsReachable); err != nil {
+				return err
+			}
 			client := peerpb.NewPeerClient(config.Runtime.AddSideSockets(peer.GetName(), connection))
 			if err := config.ConfirmDisk(ctx, client); err != nil {
 				return err

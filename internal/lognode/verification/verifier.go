@@ -44,6 +44,8 @@ type Verifier struct {
 	// storedVersions and revokedVersions hold the highest reported version for each result of formatRevocationKey.
 	storedVersions, revokedVersions map[string]uint64
 	replicas                        map[*group.Group]*evidence
+	// openedCount is as of the last visit of all replicas.
+	openedCount uint64
 }
 
 // evidence is what a replica has learned of its group since the node's start.
@@ -65,7 +67,11 @@ func NewVerifier(host *group.Host, operations Operations, exclusions map[string]
 // RunStep updates the requirements, and reports whether all replicas were open and had none. Calls must be serial.
 func (v *Verifier) RunStep() (isComplete bool) {
 	isOpening := v.host.Catalog.IsOpeningGroups()
-	v.updateRequirements()
+	// Only a new replica can have a requirement that v.replicas lacks.
+	if openedCount := v.host.Catalog.GetOpenedCount(); len(v.replicas) > 0 || openedCount != v.openedCount {
+		v.openedCount = openedCount
+		v.updateRequirements()
+	}
 	return !isOpening && len(v.replicas) == 0
 }
 
