@@ -65,7 +65,8 @@ A test of a power loss then failed once: the command demanded a rebuild. It comp
 (`TestDeclarationNeedsNoRebuildForChangesInTheEtcdLogs`).
 
 `--trust-disk` treats every silent peer as declared lost. A node still compares its counters and logs with the peers that answer, of which it needs a majority anyway, and it records no absences or exclusions.
-It is off by default, because the histories above then lose data.
+It is off by default, because the histories above then lose data. So does one flipped bit in the last WAL frame before a crash, which recovery cannot tell from a torn write: a test on processes lost an acknowledged row that way.
+Distrusting every disk with an invalid last frame was rejected on paper, because a power loss under load leaves such frames, and the switch exists for that case.
 
 ## Measurements
 
