@@ -12,7 +12,7 @@ A prototype with a fixed pool of 10 MB showed that such callers need three chang
 - **The queue limit supplies the capacity.** In an overload, credits cover the average throughput times the standing latency, and at least 200 ms. Before that, they cover 8 MiB plus 300 ms of the usual load, which also [limits the start of a surge](bugs/surge-onset.md).
 - **A burst is served oldest first, and an overload newest first.** A burst waits for up to 600 ms before it counts as an overload.
 - **Refusals have a rate limit** of 1,000 a second for each collection. Below it, a refusal takes 30 to 40 ms. Above it, the wait grows to 1 s or half of the call's timeout, which slows closed-loop callers. Refusals after the body, as for a hot shard, count by their size.
-- **A body that takes over 250 ms stops counting**, and no announced size counts as more than 4 MiB, so stalled senders exclude nobody.
+- **A body that takes over 150 ms stops counting**, and no announced size counts as more than 4 MiB, so a few stalled senders exclude nobody. The measurements below used 250 ms, [which was too long](bugs/slow-senders-fill-credits.md).
 - **Streamed and conditional writes do not wait.** Waiting inserts keep the queue full, so these writes may pass it with as many bytes as the waiting ones are granted.
 
 This removed the run queue limit for inserts, both checks before decoding with their two row counters, and the pool of refused bodies.

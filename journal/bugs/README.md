@@ -23,6 +23,7 @@ The [journal](../README.md) has the design decisions.
 | [replaced-gateway-fence](replaced-gateway-fence.md) | A gateway's replacement confirmed fences for it | Fixed |
 | [drained-log-nodes-alias-lease](drained-log-nodes-alias-lease.md) | Drained log nodes renewed an alias lease | Fixed |
 | [drained-name-reuse](drained-name-reuse.md) | A node under a drained name stayed idle | Fixed |
+| [slow-senders-fill-credits](slow-senders-fill-credits.md) | Slow senders kept a collection overloaded, and stalled ones still can | Open |
 | [unconfirmed-absence-expires](unconfirmed-absence-expires.md) | An unconfirmed absence of a meta node ended the wait for a witness | Fixed |
 | [alias-switch-old-gateway](alias-switch-old-gateway.md) | An alias switch ignored a gateway of 0daf24f | Fixed |
 | [meta-corrupt-database](meta-corrupt-database.md) | A meta node served and spread a corrupt database | Fixed |
@@ -214,7 +215,7 @@ The [journal](../README.md) has the design decisions.
 | [stability-open-cases](stability-open-cases.md) | Slow recoveries of the log | Open |
 | [bursts-prolong-overload](bursts-prolong-overload.md) | Frequent bursts prolonged an overload | Fixed |
 | [refusals-after-outage](refusals-after-outage.md) | Inserts were refused for seconds after an outage | Fixed |
-| [surge-onset](surge-onset.md) | The start of a surge was not limited | Fixed |
+| [surge-onset](surge-onset.md) | The start of a surge is not limited for streamed inserts | Open |
 | [relay-restarts](relay-restarts.md) | Large messages restarted on slow links; partly fixed | Open |
 | [abandoned-filter-delete](abandoned-filter-delete.md) | Closing a producer did not fence its delete by filter; one without a ticket or producer has no fence | Fixed |
 | [iam-response-validation](iam-response-validation.md) | The check of S3 responses refused IAM credentials | Fixed |

@@ -17,4 +17,4 @@ Streamed inserts take no credit, and still pass unlimited in those two windows.
 | The first window with queueing sets the limit | 129 |
 | Windows of 25 ms | 92 |
 
-**Test.** `TestTenfoldSurgeQueuesForLessThanASecond`.
+**Tests.** `TestTenfoldSurgeQueuesForLessThanASecond`, and the expected failure `TestTenfoldSurgeWithoutCreditsQueuesForLessThanASecond`.

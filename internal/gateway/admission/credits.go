@@ -27,7 +27,8 @@ const (
 	refusalInterval      = time.Millisecond
 	refusalBurstDuration = 100 * time.Millisecond
 	// A body that takes longer than maxReceiveDuration to arrive stops counting, so that slow senders exclude no others.
-	maxReceiveDuration = 250 * time.Millisecond
+	// It must be below minCreditLatency, or such bodies would use more credits than their throughput earns, and prolong an overload.
+	maxReceiveDuration = 150 * time.Millisecond
 	// creditQueue.receiveDuration follows a longer time within about receiveSampleCount bodies.
 	receiveSampleCount = 64
 	// In an overload, the credits cover at least minCreditLatency of the throughput, so that the log can fill its batches.

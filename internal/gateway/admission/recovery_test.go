@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 // burstInterval leaves no gap of minIdleDuration between two bursts.
@@ -140,4 +142,11 @@ func TestTenfoldSurgeQueuesForLessThanASecond(t *testing.T) {
 	require.Positive(t, refusedCount)
 	require.Greater(t, completedCount, capacity*4900)
 	require.Less(t, maxLatency, time.Second)
+}
+
+// Streamed and conditional writes take no credit.
+func TestTenfoldSurgeWithoutCreditsQueuesForLessThanASecond(t *testing.T) {
+	result := newSimulation().runPhase(phase{5 * time.Second, 5 * time.Millisecond, 10 * capacity, capacity})
+	require.Positive(t, result.refusedCount)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, result.maxLatency, time.Second) })
 }
