@@ -26,8 +26,6 @@ const (
 type refinedRow struct {
 	reference reference
 	rank      uint32
-	// scanEstimate is the estimate before refinement.
-	scanEstimate float32
 }
 
 // refiner lists the scanned rows in the order of their refined estimates. A refined estimate is at most scanSlack
@@ -45,8 +43,6 @@ type refiner struct {
 	// greatest excess that the first call of takeCandidates meets.
 	scanSlack           float32
 	isSlackFinal, isDot bool
-	// earlierRows is nil, or holds the rows that were refined before the lists were scanned again.
-	earlierRows map[refinedRow]bool
 }
 
 func (r *refiner) startQuery(query *Query) {
@@ -55,7 +51,11 @@ func (r *refiner) startQuery(query *Query) {
 	if r.scanSlack, r.isSlackFinal = 0, query.Extent != nil; r.isSlackFinal {
 		r.scanSlack = query.Extent.ScanSlack
 	}
-	r.estimates, r.rows, r.completeCount, r.completeThrough, r.earlierRows = r.estimates[:0], r.rows[:0], 0, infinity, nil
+	r.clearRows()
+}
+
+func (r *refiner) clearRows() {
+	r.estimates, r.rows, r.completeCount, r.completeThrough = r.estimates[:0], r.rows[:0], 0, infinity
 }
 
 // getRetainedLimit returns the refined estimate up to which the scanner has kept every row.
@@ -108,11 +108,6 @@ func (r *refiner) refineCandidates(candidates []candidate) {
 	if r.scanner.ranks != nil && r.scanner.selection == nil {
 		candidates = r.scanner.dropRepeated(candidates)
 	}
-	if r.earlierRows != nil {
-		candidates = slices.DeleteFunc(candidates, func(row candidate) bool {
-			return r.earlierRows[refinedRow{r.scanner.getReference(row.getIndex()), r.scanner.blocks[row.getIndex()/ivf.BlockRowCount].rank, row.getEstimate()}]
-		})
-	}
 	for group := range slices.Chunk(candidates, recordGroupSize) {
 		var records [recordGroupSize]rowRecord
 		var layers [recordGroupSize]uint8
@@ -121,7 +116,7 @@ func (r *refiner) refineCandidates(candidates []candidate) {
 			block := &r.scanner.blocks[row.getIndex()/ivf.BlockRowCount]
 			records[index] = layout.getRecord(block.page, int(block.firstRow)+row.getIndex()%ivf.BlockRowCount)
 			layers[index] = block.layer
-			r.rows = append(r.rows, refinedRow{records[index].loadReference(), block.rank, row.getEstimate()})
+			r.rows = append(r.rows, refinedRow{records[index].loadReference(), block.rank})
 		}
 		for index, row := range group {
 			estimate := r.scanner.query.RefineEstimate(row.getEstimate(), layers[index], layout.getSketch(records[index]))

@@ -57,14 +57,11 @@ func (s *listScanner) dropExcessBlocks() {
 	s.blockCountLimit = max(s.blockCountLimit, 2*blockCount)
 }
 
-// restoreBlocks scans the same lists again, and keeps all their blocks from then on.
+// restoreBlocks scans the same lists again, and keeps all their blocks from then on. The rows that have been candidates are refined again,
+// and resolvedRows excludes them.
 func (f *matchFinder) restoreBlocks(ctx context.Context) error {
 	refiner, scanner := &f.refiner, &f.refiner.scanner
-	refiner.earlierRows = make(map[refinedRow]bool, len(refiner.rows))
-	for _, row := range refiner.rows {
-		refiner.earlierRows[row] = true
-	}
-	refiner.completeCount, refiner.completeThrough = 0, infinity
+	refiner.clearRows()
 	orderedProbeCount, probeCount := scanner.orderedProbeCount, scanner.probeCount
 	scanner.clearBlocks()
 	scanner.blockCountLimit = math.MaxInt

@@ -223,12 +223,6 @@ func (s *listScanner) addRuns(list uint32, loaded *loadedList, rank uint32) {
 	}
 }
 
-// getReference takes the index of an estimate.
-func (s *listScanner) getReference(index int) reference {
-	block := &s.blocks[index/ivf.BlockRowCount]
-	return s.lists.layout.getRecord(block.page, int(block.firstRow)+index%ivf.BlockRowCount).loadReference()
-}
-
 // isRepeated takes a row of a page of the list at rank, and reports whether the row's other entry is in an earlier list of
 // the order. Only that entry counts, so a search meets each row once, at the rank that the stopping rules need.
 func (s *listScanner) isRepeated(p page, row int, rank uint32) bool {
