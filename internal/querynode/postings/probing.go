@@ -39,7 +39,7 @@ const (
 	// The weights of the terms of the score are relative to that of the ranks.
 	probeCountWeight, hitGapWeight, sampleGapWeight, nearnessWeight, remotenessWeight = 0.4, 0.55, 0.8, 3.5, 0.6
 	// These keep one term from deciding alone.
-	maxHitGap, maxSampleGap, minNearRatio, maxDotRemoteness = 5, 12, 0.4, 6
+	maxHitGap, maxSampleGap, minNearRatio, maxDotRemoteness = 5, 12, 0.05, 6
 	// defaultThreshold reaches the default target on real embeddings with queries of another kind, without a calibration.
 	// The threshold grows by thresholdSlope when the allowed misses fall e times.
 	defaultThreshold, thresholdSlope = 7, 1.15
