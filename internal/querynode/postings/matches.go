@@ -121,13 +121,13 @@ func (f *matchFinder) countMatches(ctx context.Context, limit int) (int, error) 
 
 // addMatches resolves about count further candidates whose estimates are at most limit, which exceeds completeThrough.
 func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) error {
-	if f.completeThrough >= f.refiner.getRetainedLimit() {
+	if f.completeThrough >= f.refiner.scanner.retentionLimit {
 		if err := f.restoreBlocks(ctx); err != nil {
 			return err
 		}
 	}
 	var taken []candidate
-	taken, f.completeThrough = f.refiner.takeCandidates(count, min(limit, f.refiner.getRetainedLimit()))
+	taken, f.completeThrough = f.refiner.takeCandidates(count, min(limit, f.refiner.scanner.retentionLimit))
 	// A filter may reject most candidates, and mergeNewMatches then sorts the rest.
 	if f.query.TestRows == nil || f.query.Selection != nil {
 		slices.Sort(taken)

@@ -22,9 +22,12 @@ type Extent struct {
 	ScanSlack float32
 }
 
+// getScanLimit returns the highest first estimate of a match that the extent may include.
+func (e *Extent) getScanLimit() float32 { return e.MaxEstimate + e.ScanSlack }
+
 // GetExtent describes the latest result.
 func (s *Searcher) GetExtent() Extent {
-	return Extent{s.finder.refiner.scanner.probeCount, s.maxNeededEstimate, s.finder.refiner.scanSlack}
+	return Extent{s.finder.refiner.scanner.probeCount, s.maxNeededEstimate, max(s.finder.refiner.nearLimit-s.maxNeededEstimate, 0)}
 }
 
 // GetRoute returns the Query.Route for the latest result, with at most maxProbeCount probes. It is valid until the next search.

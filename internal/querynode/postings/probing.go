@@ -98,7 +98,7 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 		sampleCount := max(bestCount, sampleMatchCount)
 		growth := float64(sampleCount+1) / float64(len(sample)+1)
 		if len(sample) == sampleCount {
-			scanner.minRetentionLimit = math.Nextafter32(sample[sampleCount-1].estimate+finder.refiner.scanSlack, infinity)
+			scanner.minRetentionLimit = max(sample[sampleCount-1].estimate, finder.refiner.nearLimit)
 			nearness, err := s.computeNearness(ctx, sample, query.countPossibleHits(judgedCount))
 			if err != nil {
 				return err

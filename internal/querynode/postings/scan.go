@@ -87,7 +87,7 @@ func (s *listScanner) startQuery(query *Query) {
 		s.selection.isAll, s.selection = true, nil
 	}
 	if query.Extent != nil {
-		s.retentionLimit = math.Nextafter32(query.Extent.MaxEstimate+query.Extent.ScanSlack, infinity)
+		s.retentionLimit = query.Extent.getScanLimit()
 	}
 }
 
