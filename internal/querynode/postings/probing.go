@@ -16,8 +16,6 @@ import (
 
 const (
 	initialProbeCount = 12
-	// The best sampleMatchCount matches, or the needed ones if those are more, are the sample.
-	sampleMatchCount = 32
 	// A search is exact if fewer than minMatchCount rows pass its filter.
 	minMatchCount = 128
 	// The lists that follow the scanned ones, by lookaheadShare of their number, stand for all unscanned lists.
@@ -49,8 +47,9 @@ const (
 type prober struct {
 	finder matchFinder
 	// orderKeys and sampleCounts are indexed by rank. sampleCounts is all zeros between two uses.
-	orderKeys    []float64
-	sampleCounts []int32
+	orderKeys     []float64
+	sampleCounts  []int32
+	thinnedSample []match
 	// remoteness is about 0 for a usual query, and 1 if its own list describes it as badly as the worst 1% of the training rows.
 	remoteness float64
 }
@@ -69,7 +68,7 @@ func (p *prober) computeRemoteness() float64 {
 		return min(remoteness, 1)
 	}
 	// Under Dot, the order of the lists says little about a remote query. A filter can leave too few of its neighbors to show that.
-	if p.finder.query.Accept != nil {
+	if p.finder.query.isFiltered() {
 		remoteness = float64(2*remoteness) - 1
 	}
 	return min(remoteness, maxDotRemoteness)
@@ -84,7 +83,7 @@ func (q *Query) getTargetRecallAdjustment() float64 {
 func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 	finder, scanner, query := &s.finder, &s.finder.refiner.scanner, s.finder.query
 	judgedCount, requiredCount := max(hitCount, minJudgedHitCount), hitCount
-	if query.Accept != nil && !query.HasManyMatches || !finder.views.hasLiveRows(minMatchCount) {
+	if query.isFiltered() && !query.HasManyMatches || !finder.views.hasLiveRows(minMatchCount) {
 		requiredCount = max(requiredCount, minMatchCount)
 	}
 	if requiredCount == hitCount && s.hasOnlyOwnHits() {
@@ -99,14 +98,14 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 		growth := float64(sampleCount+1) / float64(len(sample)+1)
 		if len(sample) == sampleCount {
 			scanner.minRetentionLimit = max(sample[sampleCount-1].estimate, finder.refiner.nearLimit)
-			nearness, err := s.computeNearness(ctx, sample, query.countPossibleHits(judgedCount))
+			nearness, err := s.computeNearness(ctx, sample[len(sample)/2].estimate, query.countPossibleHits(judgedCount))
 			if err != nil {
 				return err
 			}
 			score := s.computeReachScore(sample, bestCount) + float64(nearnessWeight*nearness) - float64(remotenessWeight*s.remoteness)
-			threshold := defaultThreshold + query.Calibration.getThresholdOffset(scanner.probeCount, query.Accept != nil || s.remoteness >= 1) + float64(thresholdSlope*query.getTargetRecallAdjustment())
+			threshold := defaultThreshold + query.Calibration.getThresholdOffset(scanner.probeCount, query.isFiltered() || s.remoteness >= 1) + float64(thresholdSlope*query.getTargetRecallAdjustment())
 			if growth = math.Exp((threshold - score) / stoppingScoreSlope); growth <= 1 {
-				bound := min(sample[min(query.countNeededHits(judgedCount), bestCount)-1].estimate, s.getHitBound(query.countPossibleHits(judgedCount)))
+				bound := min(finder.matches[min(query.countNeededHits(judgedCount), bestCount)-1].estimate, s.getHitBound(query.countPossibleHits(judgedCount)))
 				growth = float64(s.findPromisingRank(sample[:bestCount], bound)+1) / float64(scanner.probeCount)
 			}
 		}
@@ -133,41 +132,10 @@ func (s *Searcher) hasOnlyOwnHits() bool {
 	return s.hits[topK-1].Distance == 0 || metric == vector.Cosine && s.hits[topK-1].Distance <= cosineRoundingError
 }
 
-// findSample returns the best sampleMatchCount matches, or more, of which the first bestCount stand for the best neededCount rows.
-// The result is shorter if the scanned lists have too few.
-func (p *prober) findSample(ctx context.Context, neededCount int) (sample []match, bestCount int, err error) {
-	bestCount = max(neededCount, minJudgedHitCount)
-	// A filter can reject all other members of a group.
-	if neededCount > minJudgedHitCount && p.finder.query.Accept == nil {
-		if sample, err = p.finder.findMatches(ctx, sampleMatchCount); err != nil {
-			return nil, 0, err
-		}
-		bestCount = max(estimateMatchCount(sample, neededCount), minJudgedHitCount)
-	}
-	sample, err = p.finder.findMatches(ctx, max(bestCount, sampleMatchCount))
-	return sample, bestCount, err
-}
-
-// estimateMatchCount returns how many of the best matches hold rowCount rows, if the members of their groups are live, and those after
-// matches are single rows.
-func estimateMatchCount(matches []match, rowCount int) (matchCount int) {
-	for ; matchCount < len(matches) && rowCount > 0; matchCount++ {
-		if row := &matches[matchCount]; row.table != nil {
-			rowCount -= len(row.table.getMembers()) - int(row.memberIndex)
-		} else {
-			rowCount--
-		}
-	}
-	return matchCount + max(rowCount, 0)
-}
-
 // computeReachScore grows with how far the scan has gone beyond the lists of sample, whose first bestCount matches stand for the hits.
 // Matches of one list are often near-duplicates, which are found or missed together, so n of them have the weight of √n.
 func (p *prober) computeReachScore(sample []match, bestCount int) float64 {
 	probeCount, nextKey := p.finder.refiner.scanner.probeCount, p.computeNextKey()
-	if len(p.sampleCounts) < probeCount {
-		p.sampleCounts = make([]int32, 2*probeCount)
-	}
 	for index := range sample {
 		p.sampleCounts[sample[index].rank]++
 	}
@@ -216,24 +184,25 @@ func (p *prober) computeNextKey() (nextKey float64) {
 	return nextKey / float64(len(probes)-scanner.probeCount)
 }
 
-// computeNearness returns the logarithm of how many times nearer the best hitCount rows are than the median of sample. Near rows order the
+// computeNearness returns the logarithm of how many times nearer the best hitCount rows are than median, that of the sample. Near rows order the
 // lists almost as the query does, so they are in its first lists. It is 0 under Dot, whose distances have no origin.
-func (s *Searcher) computeNearness(ctx context.Context, sample []match, hitCount int) (float64, error) {
-	median := sample[len(sample)/2].estimate
+func (s *Searcher) computeNearness(ctx context.Context, median float32, hitCount int) (float64, error) {
+	// The first matches are complete, because the sample is no earlier among them.
+	best := s.finder.matches[:sampleMatchCount]
 	if median <= 0 || s.finder.refiner.scanner.lists.codebook.Space().Metric == vector.Dot {
 		return 0, nil
 	}
 	// Only rescoring tells how many members of a group are live and pass the filter.
 	nearCount := 0
-	for nearCount < min(hitCount, len(sample)) && sample[nearCount].estimate < nearMatchRatio*median {
+	for nearCount < min(hitCount, len(best)) && best[nearCount].estimate < nearMatchRatio*median {
 		nearCount++
 	}
-	if err := s.rescoreMatches(ctx, sample[:nearCount], min(hitCount, s.finder.query.TopK)); err != nil {
+	if err := s.rescoreMatches(ctx, best[:nearCount], min(hitCount, s.finder.query.TopK)); err != nil {
 		return 0, err
 	}
 	bound := median
-	if hitCount < len(sample) {
-		bound = min(bound, sample[hitCount-1].estimate)
+	if hitCount < len(best) {
+		bound = min(bound, best[hitCount-1].estimate)
 	}
 	if len(s.hits) >= hitCount {
 		bound = min(bound, s.hits[hitCount-1].Distance)

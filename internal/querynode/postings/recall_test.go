@@ -203,6 +203,39 @@ func TestRecallHoldsForATopicOutsideTheProjection(t *testing.T) {
 	}
 }
 
+// Each video is a random walk, whose frames form no group. The last videos follow the training, and so have no lists of their own.
+func TestFewQueriesMissTheirNeighborsAmongVideoFrames(t *testing.T) {
+	t.Parallel()
+	const dimension, frameCount, videoCount = 64, 300, 450
+	random := rand.New(rand.NewPCG(1, 0))
+	addStep := func(values []float32, deviation float64) {
+		for component := range values {
+			values[component] += float32(deviation * random.NormFloat64() / math.Sqrt(1+float64(component)/8))
+		}
+	}
+	var topics [30][dimension]float32
+	for index := range topics {
+		addStep(topics[index][:], 1)
+	}
+	var set storedSet
+	for video := range videoCount + 2000 {
+		frame := topics[video%len(topics)]
+		if addStep(frame[:], 1); video >= videoCount {
+			set.queries = append(set.queries, frame[:])
+			continue
+		}
+		for range frameCount {
+			addStep(frame[:], 0.03)
+			set.rows = append(set.rows, slices.Clone(frame[:]))
+		}
+	}
+	c := newCorpus(t, set, vector.Space{Dimension: dimension, Metric: vector.L2}, len(set.rows)*2/3, len(set.rows))
+	w := c.newWorkload(t, len(set.queries), 10, "")
+	// This is the calibration before the last videos.
+	w.setCalibration(postings.Calibration{ThresholdOffset: -1.25, UsualProbeCount: 22})
+	c.requireRecall(t, w, defaultTarget, 1, "other videos")
+}
+
 // The members of a shoot have nearly parallel tails, which the scan does not expect of a query and a row.
 func TestRecallHoldsForQueriesInsideShootsWithSketches(t *testing.T) {
 	t.Parallel()

@@ -25,7 +25,7 @@ type refinedRow struct {
 	rank      uint32
 }
 
-// refiner lists the scanned rows in the order of their refined estimates. Beyond nearLimit, a refined estimate is never
+// refiner lists the scanned rows in the order of their refined estimates. Beyond nearLimit, a refined estimate is rarely
 // below that of the scan, so only the rows whose first estimate is low enough are refined.
 type refiner struct {
 	scanner  listScanner
@@ -36,8 +36,8 @@ type refiner struct {
 	// The rows of the first completeCount scanned lists with an estimate of at most completeThrough are in rows.
 	completeCount   int
 	completeThrough float32
-	// The scan overestimates the near-duplicates of the query, by about equal amounts, so all rows up to nearLimit are refined. They are in the
-	// first lists, so the best row of the first call of takeCandidates sets it: to twice that row's excess above bestEstimate, its refined estimate.
+	// The scan overestimates the near-duplicates of the query, by about equal amounts, so all rows up to nearLimit are refined. The row with the lowest
+	// refined estimate so far, bestEstimate, sets it to twice that row's excess above that. An Extent has a final limit, beyond which no estimate falls.
 	nearLimit, bestEstimate float32
 	isNearLimitFinal        bool
 }
@@ -63,7 +63,6 @@ func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, t
 			start = 0
 		}
 		if start == len(r.scanner.scannedLists) {
-			r.isNearLimitFinal = true
 			return r.selector.takeCandidates(r.estimates, []scannedList{{end: len(r.estimates) / ivf.BlockRowCount, minEstimate: -infinity}}, count, threshold)
 		}
 		passCount, passLimit := batchSize, threshold

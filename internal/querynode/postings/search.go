@@ -46,6 +46,8 @@ type Query struct {
 	Yield func()
 }
 
+func (q *Query) isFiltered() bool { return q.Accept != nil || q.TestRows != nil || q.Selection != nil }
+
 // countNeededHits returns how many of hitCount hits the target applies to.
 func (q *Query) countNeededHits(hitCount int) int {
 	if q.HitShare == 0 {
