@@ -40,6 +40,18 @@ func TestEvictionSparesServingAndSmallLists(t *testing.T) {
 	}
 }
 
+func TestMemoryChecksShareASumWithinTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &Node{}
+		node.byteCountSample.Store(&byteCountSample{100, time.Now()})
+		require.EqualValues(t, 100, node.getRecentByteCount(100))
+		require.Zero(t, node.getRecentByteCount(99), "an eviction needs the current sum")
+		node.byteCountSample.Store(&byteCountSample{100, time.Now()})
+		time.Sleep(2 * maxByteCountAge)
+		require.Zero(t, node.getRecentByteCount(100))
+	})
+}
+
 func TestBuildProgressesDuringABacklogOfReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, startTime := &Node{Config: Config{HasReadBacklog: func() bool { return true }}}, time.Now()

@@ -271,7 +271,8 @@ func (c *Collection) evictListsIfNeeded() {
 	if !c.IsServing() && c.metadata.Load().GetCodebook() != nil {
 		lockUserCount = 1
 	}
-	if byteCount := c.getByteCount(); len(c.getListSets()) > 0 && byteCount > c.getServingMemoryLimit() {
+	limit := c.getServingMemoryLimit()
+	if byteCount := c.getRecentByteCount(limit); len(c.getListSets()) > 0 && byteCount > limit {
 		victim := c.chooseEviction()
 		mayEvict := victim.collection == c && byteCount > c.GetMemoryLimit()
 		if victim == c.serving.Load() {

@@ -57,6 +57,8 @@ type Node struct {
 	readahead readaheadPolicy
 	// fileTimeoutTime is nil, or when the read of an index file last timed out.
 	fileTimeoutTime atomic.Pointer[time.Time]
+	// byteCountSample is nil, or the last result of getRecentByteCount.
+	byteCountSample atomic.Pointer[byteCountSample]
 }
 
 // shouldReadFiles is false for fileRetryDelay after a timeout. A stalled object store would otherwise cost one
@@ -96,6 +98,24 @@ func (n *Node) sumLists(getValue func(*postings.Lists) int64) int64 {
 }
 
 func (n *Node) getByteCount() int64 { return n.sumListSets((*codebookLists).getByteCount) }
+
+// maxByteCountAge lets the periodic checks of all collections share a sum, which would otherwise cost the square of their number.
+const maxByteCountAge = checkInterval / 4
+
+type byteCountSample struct {
+	byteCount int64
+	time      time.Time
+}
+
+// getRecentByteCount returns a result of getByteCount that is at most maxByteCountAge old, and current if it exceeds limit.
+func (n *Node) getRecentByteCount(limit int64) int64 {
+	sample := n.byteCountSample.Load()
+	if sample == nil || sample.byteCount > limit || time.Since(sample.time) > maxByteCountAge {
+		sample = &byteCountSample{n.getByteCount(), time.Now()}
+		n.byteCountSample.Store(sample)
+	}
+	return sample.byteCount
+}
 
 func (n *Node) getServingMemoryLimit() int64 {
 	return int64(ServingMemoryShare * float64(n.GetMemoryLimit()))
