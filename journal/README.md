@@ -112,6 +112,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [large-nodes](large-nodes.md) | Downloads, memory budgets, training and replacement at 167 million rows a node | Current |
 | [idle-collections](idle-collections.md) | Freshness without work per shard | Current, except for its fallback |
 | [head-polling](head-polling.md) | Polling heads without a feedback loop | Current |
+| [many-elections](many-elections.md) | Outages of a cluster with 1,000 collections | Current |
 | [suspended-machines](suspended-machines.md) | Clocks that stop during a suspension | Current |
 | [search-kernels](search-kernels.md) | Exact search with one-byte codes and SIMD | Current |
 | [search-sketches](search-sketches.md) | Two-bit sketches ahead of those codes | Current |

@@ -47,7 +47,7 @@ These are single runs on a shared 32-core machine with a load average of 35 to 9
 query nodes 1.2, and flush and meta nodes 0.4 each. In a log node's profile, the Raft workers have 55% and `ReadHeads` 4%.
 
 A wrong guess: in a query node's profile, 40% went to visiting every group after each announcement of a leader, in `reconcileSubscriptions` and in the poll. Pausing those visits in proportion
-to the number of groups lowered the query nodes' CPU use from about 1.35 to 1.1 CPUs, but did not shorten the recovery, so it was dropped. The untried remedy is to elect the groups that have waiting calls first.
+to the number of groups lowered the query nodes' CPU use from about 1.35 to 1.1 CPUs, but did not shorten the recovery, so it was dropped. Idle groups have since [kept their leaders](many-elections.md).
 
 ## Cost
 

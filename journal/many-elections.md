@@ -1,0 +1,83 @@
+# Outages of a cluster with 1,000 collections
+
+## Problem
+
+Every call should work within 10 s of an outage's end. With 1,000 collections of 8 shards, calls [failed for 16 s](head-polling.md#results) after a partition on four cores, and for over 30 s on three.
+After a restart of all nodes, they were ready in 122 s, and the meta and flush nodes still saturated the cores a minute later.
+
+All runs are single: 15 nodes in network namespaces on three cores, at a raised priority, on a shared machine with a load average of 60 to 110. A call fails after 1 s.
+The times are the start of the last failed insert or count, in a busy collection or a random idle one.
+
+## Causes and changes
+
+| Cause, from profiles and logs | Change |
+|---|---|
+| A partition deposed all 8,000 leaders | An idle leader that reaches no replica keeps its term, and its followers wait 2.5 s for it afterwards |
+| A flush node fenced thousands of shards at once. That delayed the leases, and their loss moved the shards and began it again | At most 32 fences, 32 reads of manifests and twice 32 reads of heads are in flight |
+| Each change of the meta endpoint listed every prefix again, and a flush node had one for each collection | A watch resumes at its revision, and a flush node has one |
+| Each placement was one transaction, for which every node rebuilt its state | Up to 48 share one |
+| Every announcement of any leader repeated each failed `ReadHeads` | Only a new term or a backoff of up to 500 ms does |
+| Replication connections that were begun in the partition stayed in TCP's backoff, so the kept leaders failed CheckQuorum | They connect once the probes succeed, and CheckQuorum runs on slow ticks at first |
+| Each leaderless replica repeated its pre-vote three times a second, and any one could win: 15,800 elections for 8,000 groups | The delay grows with the node's leaderless groups, and is longer beside an available preferred leader |
+| Each of 16 concurrent `DescribeReplicas` calls waited for a long round of the workers | 128 are in flight |
+
+## Results
+
+Each row adds to the previous ones.
+
+| Build | Partition of all zones | Kill of all nodes, until all are ready |
+|---|---|---|
+| Before | 5 s long: over 30 s | Not run |
+| Kept terms, resumed watches | 5 s long: 17 s, begun in the overload of the restart | 122 s, after SIGTERM |
+| Bounded fences | 5 s long: 4.1 s. 30 s long: over 16 s | 105 s |
+| Batched placements, backoff of `ReadHeads` | Not run | 97 s |
+| Reconnection, backoff of pre-votes | 30 s long: 1.7 s | 84 s |
+| Bounded reads of manifests, 128 descriptions | Not run | 37 s |
+| That, and paced returns (below), while flush shards still moved | 5 s long: 9.2 s. 120 s long, beside a process that spins on one core: 11.7 s | 44 s |
+
+**Still missed: outages that restart log nodes.** A zone that was killed for 15 s was ready 19 s after its start, and calls failed for 15 s, one insert at 31 s. The cores stay nearly saturated for minutes, because the coordinator
+returns 16 flush shards in each round, and every node's work for a round grows with all shards.
+
+| Rejected | Reason |
+|---|---|
+| At most 8 returns of a leadership for each tick | Built. The zone's log node voted after 40 s instead of 17 s, and calls failed for 36 s. That run began on a busier cluster, but showed no gain |
+| Electing the groups with waiting calls first | On paper. A client without a leader sends nothing, so it needs a new call. It is the next step for restarts |
+
+## Idle cost
+
+These are sums over the three nodes of each role. The number of packets stands for the calls, which no metric counts.
+
+| Collections | Cores: meta, log, query, flush, gateway | All cores | Packets/s | MB/s |
+|---|---|---|---|---|
+| 10, before | 0.15, 0.14, 0.07, 0.02, 0.03 | 0.41 | 1,300 | 0.16 |
+| 1,000, before | 0.17, 0.45, 0.12, 0.03, 0.03 | 0.80 | 1,600 | 3.3 |
+| 1,000, after | 0.23, 0.52, 0.13, 0.07, 0.03 | 0.98 | 1,500 | 3.3 |
+| 1,000 with a filtered attribute, of which 100 have a trained index | 0.18, 0.46, 0.34, 0.01, 0.03 | 1.02 | 1,500 | 3.3 |
+
+The calls do not grow, but the confirmations of heads do. The changes made no difference beyond the noise.
+In the last row, 18% of a query node's profile was each index summing the memory of all indexes once a second. They now share that sum for 250 ms, which was not measured again.
+
+## Periodic calls and retries
+
+This table is from reading the code.
+
+| Call or loop | Period | In flight | Work that grows with idle collections |
+|---|---|---|---|
+| Log probes | A fraction of `--failure-timeout`; 50 ms after a failure | One stream for each peer | None |
+| Raft heartbeats | 3 s; 500 ms for 11 s after a peer's change | Batched for each peer | One message for each group |
+| `ConfirmHeads` | 200 ms | 5 for each log node | One entry for each group: 26% of a log node's idle profile |
+| A query node's `ReadHeads` | 100 ms while busy; backoff to 2 s | 64 for each log node | A visit of each group |
+| A flush node's `ReadHeads` | 1 s while busy or failing | 32 samples and 32 starting shards | None |
+| Verification of replicas | 50 ms; backoff to 500 ms | 128 for each peer | None any more; its visit of each group was 10% of that profile |
+| Check for removed replicas | 1 s | 128 for each peer | A visit of each group |
+| Lease renewal and meta probe | 1 s and 500 ms | One each | None |
+| Meta announcements, with the absence leases | 200 ms | One for each peer | None |
+| Scrub of the meta database | 5 s | Local | The database's size |
+| Coordinator | 250 ms | One call for each node and moving collection | A plan of all shards after each change |
+| Alias lease | 500 ms, with aliases | One for each log node | None |
+| Streams to log nodes, with their side sockets | 50 ms after a failure; a ping after 3 s of silence | One of each kind for each peer | A visit of each subscription for each announcement |
+| Insert credits | 10 ms while a caller waits | Local | None |
+| Upkeep of a vector index | 250 ms to 1 s | Local | Six timers for each trained index |
+| Upkeep of a term index | 5 s | Local | One timer for each collection |
+
+Not bounded yet: at its start, a flush node makes the object store requests of all collections at once, and their timeouts of 10 s expired in one run. Their retries back off.
