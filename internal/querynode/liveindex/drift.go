@@ -2,6 +2,7 @@ package liveindex
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -29,7 +30,7 @@ const (
 	// of the base by one of the size ratios and listSizeSlack. That of an extension leaves time to replace it on idle cores.
 	maxRelativeResidual   = 1.3
 	maxBaseSizeRatio      = 4
-	maxExtensionSizeRatio = 1
+	maxExtensionSizeRatio = 2
 	listSizeSlack         = 64
 	// That must also hold for the mean of its neighborListCount nearest lists. Searches scan those together, so one large list, as
 	// of a run of near-duplicates, adds little to their cost, and no extension would lower it.
@@ -148,14 +149,16 @@ func (g *layerSet) findOutliers(ctx context.Context, window logWindow, sampleCou
 				layer, maxSize = layer+1, maxExtensionSizeRatio*meanSize
 			}
 			isOversized, hash := float64(g.lists.GetListSize(list)) > maxSize+listSizeSlack, xxhash.Sum64(row.GetStoredVector())
-			if isOversized {
+			isRemote := encoder.encoder.GetRelativeResidual() > maxRelativeResidual
+			// Only the size of an extension's lists is counted apart.
+			if isOversized = isOversized && (layer > 0 || !isRemote); isOversized {
 				query.Prepare(g.collection.space.Type.Decode(row.GetStoredVector(), &encoder.values))
 				isOversized = g.computeMeanListSize(query.GetProbes(neighborListCount)) > maxSize+listSizeSlack
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			found.excessCount -= usualOutlierShare * weight
-			if (isOversized || encoder.encoder.GetRelativeResidual() > maxRelativeResidual) && !hashes[hash] {
+			if (isOversized || isRemote) && !hashes[hash] {
 				hashes[hash], found.excessCount = true, found.excessCount+weight
 				found.rows[s], found.lists[s] = append(found.rows[s], row.GetPosition()), append(found.lists[s], list)
 				if isOversized {
@@ -272,7 +275,10 @@ func (d *driftDetector) restoreExtendedWindow() {
 
 // recordAttempt keeps the window after an error, because no further row of its topic may arrive.
 func (d *driftDetector) recordAttempt(err error) {
-	if err != nil {
+	if errors.Is(err, errNarrowSample) {
+		d.attemptCount++
+		return
+	} else if err != nil {
 		d.retryTime, d.failureCount = time.Now().Add(extensionBackoff.GetDelay(d.failureCount)), d.failureCount+1
 		return
 	}

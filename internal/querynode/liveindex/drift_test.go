@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -96,4 +98,28 @@ func TestFirstDriftCheckFindsARecentTopicAmongManyUsualRows(t *testing.T) {
 	require.True(t, detector.checkRows(t.Context(), f.getLayers()))
 	require.Greater(t, detector.window.countPositions(), float64(outlierCount+1000))
 	require.Less(t, detector.window.countPositions(), usualCount/2.0)
+}
+
+func TestExtensionOfAFewNearDuplicatesIsTrainedAgainOnMoreRows(t *testing.T) {
+	f, _, _ := startDriftFixture(t)
+	topic, random, detector := synthetic.New(1, 32).SelectTopic(synthetic.UnseenTopic), rand.New(rand.NewPCG(1, 0)), &driftDetector{}
+	f.insertRows(fixtureKeyCount, topic.FillRow)
+	later := logWindow{f.shard: {0, fixtureKeyCount}}
+	for distinctCount, expected := range map[uint64]bool{5: false, fixtureKeyCount: true} {
+		trainer := f.base.NewExtensionTrainer(20, 1)
+		addTrainingRows(func(output []float32, index uint64) {
+			topic.FillRow(output, fixtureKeyCount+index%distinctCount)
+			output[index%32] += 0.01 * random.Float32()
+		}, 32, trainer.AddRow)
+		extended, err := trainer.Train(t.Context(), 1)
+		require.NoError(t, err)
+		absorbs, describes, err := f.getLayers().judgeByLaterOutliers(t.Context(), extended, later, parallel.Workers{})
+		require.NoError(t, err)
+		require.True(t, absorbs)
+		require.Equal(t, expected, describes, "%d distinct rows", distinctCount)
+	}
+	detector.checkRows(t.Context(), f.getLayers())
+	detector.recordAttempt(errNarrowSample)
+	require.EqualValues(t, fixtureKeyCount, detector.window.countPositions())
+	require.Zero(t, detector.retryTime)
 }

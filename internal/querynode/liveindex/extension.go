@@ -2,6 +2,7 @@ package liveindex
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,9 +31,15 @@ const (
 	outlierWeight = 5
 	// An extension is judged by laterSampleCount rows that arrive during its training, if they have minLaterOutlierCount outliers.
 	laterSampleCount, minLaterOutlierCount = 1024, 16
-	// maxHighPriorityRowCount rows take a few core-seconds to train on, and to encode.
-	maxHighPriorityRowCount = 50_000
+	// If those are outliers of the extension too, it is trained again on twice the rows, up to maxNarrowAttemptCount times.
+	maxNarrowAttemptCount = 3
+	// maxHighPriorityRowCount rows take a few core-seconds to train on, and to encode. Half of the cores take about a second
+	// for highPriorityRowsPerCore times their number, and are given backlogRowFactor times as many while reads queue.
+	maxHighPriorityRowCount, highPriorityRowsPerCore, backlogRowFactor = 50_000, 10_000, 4
 )
+
+// errNarrowSample means that the outliers so far are too few distinct rows to describe their topic.
+var errNarrowSample = errors.New("the sample of the extension does not describe its topic")
 
 // listExtensions returns the extensions of one base codebook.
 func listExtensions(metadata *metapb.Index, baseID uint64) []*metapb.Codebook {
@@ -53,10 +60,14 @@ func countSharedIDs(left, right []uint64) (count int) {
 	return count
 }
 
-// isExtensionHighPriority takes the number of rows to encode. The first extension of a topic is small, and the searches that wait
-// for it may saturate the node. A replacement only saves them some work, and can wait unless they queue.
+// isExtensionHighPriority takes the number of rows to encode, most of which may be of other topics. The first extension of a topic makes its
+// searches about 60 times cheaper, and they may saturate the node until then. A replacement saves them little, and can wait unless they queue.
 func (n *Node) isExtensionHighPriority(rowCount int, isReplacement bool) bool {
-	return rowCount <= maxHighPriorityRowCount && (!isReplacement || n.HasReadBacklog())
+	if isReplacement {
+		return rowCount <= maxHighPriorityRowCount && n.HasReadBacklog()
+	}
+	limit := max(maxHighPriorityRowCount, highPriorityRowsPerCore*processors.GetComputeWorkerCount())
+	return rowCount <= limit || rowCount <= backlogRowFactor*limit && n.HasReadBacklog()
 }
 
 // acquireExtensionWorkers gives a high-priority extension half of the searches' cores until release. With a time slice of its own for each
@@ -122,7 +133,7 @@ func (g *layerSet) checkDrift(detector *driftDetector) {
 		return
 	}
 	err := g.addExtension(g.ctx, detector)
-	if err != nil && g.ctx.Err() == nil {
+	if err != nil && !errors.Is(err, errNarrowSample) && g.ctx.Err() == nil {
 		c.logger.Warn("cannot extend the codebook", "error", err)
 	}
 	detector.recordAttempt(err)
@@ -221,10 +232,15 @@ func (g *layerSet) addExtension(ctx context.Context, detector *driftDetector) er
 	if extended == nil {
 		return nil
 	}
-	isUseful, err := g.absorbsLaterOutliers(ctx, extended, window.findLaterRows(), workers)
-	if release(); !isUseful {
-		c.logger.Info("discarded an extension that does not describe the rows after its training", "node_row_count", int64(rowCount))
+	absorbs, describes, err := g.judgeByLaterOutliers(ctx, extended, window.findLaterRows(), workers)
+	if release(); err != nil {
 		return err
+	} else if isNarrow := absorbs && !describes && detector.attemptCount < maxNarrowAttemptCount; isNarrow || !absorbs {
+		c.logger.Info("discarded an extension that does not describe the rows after its training", "node_row_count", int64(rowCount), "is_same_topic", isNarrow)
+		if isNarrow {
+			return errNarrowSample
+		}
+		return nil
 	}
 	if err := g.publishExtension(ctx, keptCount-1, extended, int64(rowCount)); err != nil {
 		return err
@@ -234,14 +250,16 @@ func (g *layerSet) addExtension(ctx context.Context, detector *driftDetector) er
 	return nil
 }
 
-// absorbsLaterOutliers is false if outliers still arrive in later, but most of them stay out of the last layer of extended. Those
-// are then unrelated bursts and no topic, and a further layer would only slow every row and search.
-func (g *layerSet) absorbsLaterOutliers(ctx context.Context, extended *ivf.Codebook, later logWindow, workers parallel.Workers) (bool, error) {
+// judgeByLaterOutliers takes the rows that have arrived during the training of extended. Both results are true if no outliers are among them.
+//
+// absorbs is false if most outliers stay out of the last layer. Those are then unrelated bursts and no topic, and a further layer would only slow
+// every row and search. describes is false if most are outliers of that layer too, as happens when the sample was a few runs of near-duplicates.
+func (g *layerSet) judgeByLaterOutliers(ctx context.Context, extended *ivf.Codebook, later logWindow, workers parallel.Workers) (absorbs, describes bool, _ error) {
 	outliers, err := g.findOutliers(ctx, later, laterSampleCount, workers)
 	if err != nil || outliers.excessCount <= 0 || outliers.rows.countRows() < minLaterOutlierCount {
-		return err == nil, err
+		return true, true, err
 	}
-	var absorbedCount atomic.Int64
+	var absorbedCount, describedCount atomic.Int64
 	lastLayer := len(extended.ListLayers()) - 1
 	err = outliers.rows.visitRows(ctx, workers, func() func(*Shard, replica.StoredRow) {
 		encoder := newRowEncoder(extended)
@@ -249,9 +267,13 @@ func (g *layerSet) absorbsLaterOutliers(ctx context.Context, extended *ivf.Codeb
 			if extended.GetLayer(encoder.encodeVector(g.collection.space.Type, row.GetStoredVector())) == lastLayer {
 				absorbedCount.Add(1)
 			}
+			if encoder.encoder.GetRelativeResidual() <= maxRelativeResidual {
+				describedCount.Add(1)
+			}
 		}
 	})
-	return err == nil && 2*int(absorbedCount.Load()) >= outliers.rows.countRows(), err
+	outlierCount := int64(outliers.rows.countRows())
+	return 2*absorbedCount.Load() >= outlierCount, 2*describedCount.Load() >= outlierCount, err
 }
 
 // visitVectors calls visit on each of workers. The vector is valid only during the call.

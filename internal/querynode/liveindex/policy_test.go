@@ -13,5 +13,11 @@ func TestReplacementOfAnExtensionIsHighPriorityOnlyWhileReadsQueue(t *testing.T)
 	require.False(t, node.isExtensionHighPriority(minExcessCount, true))
 	hasBacklog = true
 	require.True(t, node.isExtensionHighPriority(minExcessCount, true))
-	require.False(t, node.isExtensionHighPriority(maxHighPriorityRowCount+1, false))
+	require.False(t, node.isExtensionHighPriority(maxHighPriorityRowCount+1, true))
+}
+
+func TestFirstExtensionStaysHighPriorityBehindSecondsOfWrites(t *testing.T) {
+	node := &Node{Config: Config{HasReadBacklog: func() bool { return true }}}
+	require.True(t, node.isExtensionHighPriority(4*40_000, false))
+	require.False(t, node.isExtensionHighPriority(100_000_000, false))
 }

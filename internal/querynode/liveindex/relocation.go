@@ -89,7 +89,7 @@ func (l *layerSet) addRecentRows(previous *layerSet, maxRowCount int, workers pa
 		}
 	}
 	for stepCount, movedCount := 1, 0; (stepCount-1)*recentStepRowCount < maxRowCount && len(ends) > 0 && l.ctx.Err() == nil; stepCount++ {
-		if stepCount*recentStepRowCount > maxHighPriorityRowCount {
+		if !l.collection.isExtensionHighPriority(stepCount*recentStepRowCount, false) {
 			releaseWorkers()
 			workers = l.collection.getLargeExtensionWorkers()
 		}
@@ -169,7 +169,7 @@ func (r *relocation) isComplete() bool { return r.hasVisitedLists() && len(r.pos
 // runStepOrWait calls releaseWorkers before it waits for a shard.
 func (r *relocation) runStepOrWait(workers parallel.Workers, releaseWorkers func()) (movedCount int) {
 	wasRetry := r.hasVisitedLists()
-	movedCount = len(r.runStep(workers))
+	movedCount = len(r.runStep(r.target.ctx, workers))
 	if wasRetry && !r.isComplete() {
 		releaseWorkers()
 		wait.Sleep(r.target.ctx, relocationRetryDelay)
@@ -177,9 +177,9 @@ func (r *relocation) runStepOrWait(workers parallel.Workers, releaseWorkers func
 	return movedCount
 }
 
-// runStep returns the rows that it has added, with their lists in the source.
-func (r *relocation) runStep(workers parallel.Workers) (movedRows []postings.ListedRow) {
-	rows, lists, ctx := []postings.ListedRow{}, r.source.lists, r.target.ctx
+// runStep returns the rows that it has added, with their lists in the source. If ctx ends, it postpones the rows that it has not visited.
+func (r *relocation) runStep(ctx context.Context, workers parallel.Workers) (movedRows []postings.ListedRow) {
+	rows, lists := []postings.ListedRow{}, r.source.lists
 	if r.hasVisitedLists() {
 		rows, r.postponedRows, r.firstRetryTime = r.postponedRows, nil, cmp.Or(r.firstRetryTime, time.Now())
 	}
@@ -187,7 +187,7 @@ func (r *relocation) runStep(workers parallel.Workers) (movedRows []postings.Lis
 	if r.source == r.target {
 		appendRows, entryCount = lists.AppendUnsettledRows, settlingStepEntryCount
 	}
-	// These calls fail only when ctx ends, after which the lists are not used.
+	// These calls fail only when ctx ends.
 	_ = workers.RunTimeSlice(ctx, func() error {
 		for endList := lists.FindStepEnd(r.nextList, entryCount); r.nextList < endList && len(rows) < encodingStepEntryCount; r.nextList++ {
 			rows = appendRows(rows, uint32(r.nextList))
@@ -197,8 +197,11 @@ func (r *relocation) runStep(workers parallel.Workers) (movedRows []postings.Lis
 	slices.SortFunc(rows, func(left, right postings.ListedRow) int {
 		return cmp.Or(cmp.Compare(left.Slot, right.Slot), cmp.Compare(left.Position, right.Position))
 	})
+	const batchSize = timeSliceRowCount / 2
 	var mutex sync.Mutex
-	_ = workers.RunBatches(ctx, len(rows), timeSliceRowCount/2, func(start, end int) error {
+	isVisited := make([]bool, (len(rows)+batchSize-1)/batchSize)
+	_ = workers.RunBatches(ctx, len(rows), batchSize, func(start, end int) error {
+		isVisited[start/batchSize] = true
 		for start < end {
 			first := start
 			for start < end && rows[start].Slot == rows[first].Slot {
@@ -211,6 +214,11 @@ func (r *relocation) runStep(workers parallel.Workers) (movedRows []postings.Lis
 		}
 		return nil
 	})
+	for index := range isVisited {
+		if !isVisited[index] {
+			r.postponedRows = append(r.postponedRows, rows[index*batchSize:min((index+1)*batchSize, len(rows))]...)
+		}
+	}
 	return movedRows
 }
 
@@ -264,7 +272,7 @@ func (g *codebookLists) finishRelocation(ctx context.Context) (hasWork bool) {
 	}
 	for deadline := time.Now().Add(checkInterval); time.Now().Before(deadline) && ctx.Err() == nil; {
 		wasRetry := r.hasVisitedLists()
-		if r.movedRows = append(r.movedRows, r.runStep(workers)...); g.ctx.Err() != nil || r.target.lists.RemoveRows(ctx, r.movedRows, getRoutineWorkers()) != nil {
+		if r.movedRows = append(r.movedRows, r.runStep(ctx, workers)...); ctx.Err() != nil || r.target.lists.RemoveRows(ctx, r.movedRows, getRoutineWorkers()) != nil {
 			return false
 		}
 		if r.movedRows = nil; r.isComplete() && r.target.lists.FinishSettling(ctx, getRoutineWorkers()) == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -151,4 +152,26 @@ func TestEntryOfASingleDeletedRowIsErased(t *testing.T) {
 			require.EqualValues(t, fixtureKeyCount-1, f.getLists().GetRowCount())
 		})
 	}
+}
+
+func TestInterruptedRelocationStepLosesNoRow(t *testing.T) {
+	generator, base := trainBase(t)
+	f := startListFixture(t, base, 1<<30)
+	f.overwriteRows(generator.FillRow)
+	source, turnCount := f.getLayers(), 0
+	target := f.newLayerSet(loadedCodebook{codebook: base}, source.lists.ChangeExtensions(base, 1))
+	target.shared = base
+	r := newRelocation(source, target, 0)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// The first turn reads the lists, the second moves one batch, and the third waits for a core until an extension arrives.
+	moved := r.runStep(ctx, parallel.Workers{Acquire: func(ctx context.Context) (func(), error) {
+		if turnCount++; turnCount == 3 {
+			cancel()
+		}
+		return func() {}, ctx.Err()
+	}})
+	require.NotEmpty(t, r.postponedRows)
+	require.Len(t, append(moved, r.runStep(t.Context(), parallel.Workers{})...), fixtureKeyCount)
+	require.True(t, r.isComplete())
 }

@@ -14,11 +14,11 @@ import (
 
 const (
 	metadataTimeout = 5 * time.Second
-	// Second entries make a search cheap enough to be worth their memory from minSecondEntryRowCount rows of a node on (journal/index-second-entry.md). They
+	// Second entries make a search cheap enough to be worth their memory from minSecondEntryRowCount distinct rows of a node on (journal/index-second-entry.md). They
 	// are chosen if the node has secondEntryHeadroom times the memory that they need, and are given up once it has too little.
 	minSecondEntryRowCount = 8_000_000
 	secondEntryHeadroom    = 1.25
-	// From minLargeNodeRowCount rows on, a codebook gets further lists while the node has more than preferredListEntryCount entries for each.
+	// From minLargeNodeRowCount distinct rows on, a codebook gets further lists while the node has more than preferredListEntryCount entries for each.
 	minLargeNodeRowCount, preferredListEntryCount = 8_000_000, 320
 )
 
@@ -58,6 +58,11 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 	if reason == "" {
 		return
 	}
+	// A group of near-duplicates costs a search as much as one row, and has a second entry already.
+	distinctShare := 1.0
+	if serving := c.serving.Load(); serving != nil {
+		distinctShare = serving.getLists().GetDistinctShare()
+	}
 	position, _ := c.getFirstShardSize()
 	err := c.updateMetadata(ctx, metadata.Codebook.GetId(), func(index *metapb.Index) bool {
 		if index.Id != metadata.Id || !index.TrainingRequest.EqualVT(metadata.TrainingRequest) {
@@ -66,10 +71,9 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: uint64(inputs.LiveRowCount), Reason: reason}
 		index.Fit = cmp.Or(index.Fit, &metapb.CodebookFit{})
 		index.Fit.TrainingPosition = position
-		if nodeRowCount >= minLargeNodeRowCount {
-			entryCount := nodeRowCount
-			if nodeRowCount >= minSecondEntryRowCount && headroom >= secondEntryHeadroom {
-				index.TrainingRequest.HasSecondEntries, entryCount = true, 2*nodeRowCount
+		if entryCount := int64(distinctShare * float64(nodeRowCount)); entryCount >= minLargeNodeRowCount {
+			if entryCount >= minSecondEntryRowCount && headroom >= secondEntryHeadroom {
+				index.TrainingRequest.HasSecondEntries, entryCount = true, 2*entryCount
 			}
 			index.TrainingRequest.PreferredListCount = uint32(entryCount / preferredListEntryCount)
 		}

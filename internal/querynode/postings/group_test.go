@@ -89,6 +89,7 @@ func TestEveryMemberIsFoundByItsVectorWhileRepresentativesLeave(t *testing.T) {
 		}
 		m.applyRows(vectors)
 		require.Less(t, m.lists.GetEntryCount(), int64(len(vectors)/5))
+		require.Less(t, m.lists.GetDistinctShare(), 0.1)
 		for firstKey := 1000; firstKey < 4000; firstKey += 750 {
 			views, slots := m.acquireViews()
 			searcher := m.lists.NewSearcher(m.space.ComputeDistances)
@@ -143,6 +144,7 @@ func TestRowsThatAreWrittenAgainLeaveNoGroups(t *testing.T) {
 			m.applyRows(vectors)
 			m.sweepLists()
 			require.InEpsilon(t, entryCount, m.lists.GetEntryCount(), 0.02)
+			require.InEpsilon(t, 1, m.lists.GetDistinctShare(), 0.02)
 		}
 	}
 }

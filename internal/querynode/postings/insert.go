@@ -60,6 +60,7 @@ func (l *Lists) addFirstEntry(row reference, entry *ivf.ListEntry, locator *loca
 	l.countRows(target, 1)
 	index, separation := l.findNearDuplicate(target.state.Load(), entry, buffers)
 	if index < 0 {
+		l.distinctCount.Add(1)
 		locator.setLocation(row, false, l.appendEntry(target, row, entry, 0))
 		return false
 	}

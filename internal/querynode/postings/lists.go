@@ -96,6 +96,8 @@ type storage struct {
 	locator   locator
 	// entryCount and rowCount include dead rows.
 	entryCount, rowCount atomic.Int64
+	// distinctCount counts the groups, and the rows outside any group.
+	distinctCount atomic.Int64
 
 	groups groupTable
 	// codeLayout has the sizes of the members' codes. It encodes nothing.
@@ -203,6 +205,11 @@ func (l *Lists) GetEntryCount() int64 { return l.entryCount.Load() }
 
 // GetRowCount includes dead rows.
 func (l *Lists) GetRowCount() int64 { return l.rowCount.Load() }
+
+// GetDistinctShare returns the number of groups and of rows outside any group, relative to that of all rows.
+func (l *Lists) GetDistinctShare() float64 {
+	return min(float64(l.distinctCount.Load()+1)/float64(l.rowCount.Load()+1), 1)
+}
 
 // HasOrphans reports whether a group's entry may have the code of a row that has left it. The next sweep replaces that code.
 func (l *Lists) HasOrphans() bool { return l.hasOrphans.Load() }

@@ -232,6 +232,8 @@ func (r *listRewrite) copyRowEntry(row reference, index int, isRemoved bool) {
 	locator, next := &r.lists.locator, noWord
 	if !isRemoved {
 		next = locator.packLocation(r.writeEntry(row, r.buffers.stored, 0))
+	} else if !r.lists.isSecondEntry(r.previous, index) {
+		r.lists.distinctCount.Add(-1)
 	}
 	r.moveRow(row, r.lists.isSecondEntry(r.previous, index), locator.packLocation(newLocation(r.target, r.previous, index)), next)
 }
@@ -258,6 +260,9 @@ func (r *listRewrite) copyGroup(id groupID, index int, removedIndexes []int) {
 	members := g.members.Load().getMembers()
 	if len(members) == 1 && successor == nil && l.layout.linkSize == 0 && members[0] == newMember(members[0].row, entry) {
 		successor = &representative{row: members[0].row, first: *entry, isOwnList: true}
+	}
+	if len(members) == 0 {
+		l.distinctCount.Add(-1)
 	}
 	if len(members) == 0 || successor != nil {
 		r.discardSecondEntry(g)
