@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,9 +31,10 @@ type catalogFilter struct {
 // catalogModel is an indexed collection with a copy of its live rows.
 type catalogModel struct {
 	*syntheticCollection
-	random     *rand.Rand
-	rows       map[string]catalogRow
-	writeCount uint64
+	random *rand.Rand
+	rows   map[string]catalogRow
+	// writtenKeys has the key of each insert.
+	writtenKeys []string
 }
 
 const catalogKeyCount, categoryCount = 60_000, 16
@@ -41,8 +43,8 @@ func (m *catalogModel) writeCatalogRows(keyIndexes []int) {
 	for batch := range slices.Chunk(keyIndexes, 2000) {
 		var rows []client.Row
 		for _, keyIndex := range batch {
-			m.writeCount++
-			row := catalogRow{vector: buildVector(m.generator.FillRow, m.writeCount), keyword: m.random.IntN(1 + m.random.IntN(300)), price: m.random.IntN(10_000)}
+			m.writtenKeys = append(m.writtenKeys, strconv.Itoa(keyIndex))
+			row := catalogRow{vector: buildVector(m.generator.FillRow, uint64(len(m.writtenKeys))), keyword: m.random.IntN(1 + m.random.IntN(300)), price: m.random.IntN(10_000)}
 			// Slices of one component make the categories about equally large.
 			row.category = int(math.Abs(float64(row.vector[0]))*200) % categoryCount
 			m.rows[strconv.Itoa(keyIndex)] = row
@@ -86,6 +88,8 @@ func (m *catalogModel) checkFilters(methods map[string]int) (recall float64) {
 	for range rowCount {
 		// The newest row must be findable at once, through every filter that it passes.
 		ownKeyIndex := m.random.IntN(catalogKeyCount)
+		// The earlier rows are often enough for a search to add them to the cached terms.
+		m.writeCatalogRows(m.random.Perm(catalogKeyCount)[:m.random.IntN(1000)])
 		m.writeCatalogRows([]int{ownKeyIndex})
 		ownRow := m.rows[strconv.Itoa(ownKeyIndex)]
 		for _, filter := range m.drawFilters(ownRow) {
@@ -104,6 +108,9 @@ func (m *catalogModel) checkFilters(methods map[string]int) (recall float64) {
 			}
 			require.ElementsMatch(m.t, expected, exactKeys, filter.expression)
 
+			if strings.HasPrefix(filter.expression, "attributes.category") {
+				m.checkNewestRows(filter)
+			}
 			result := m.runSearch(query)
 			methods[result.Profile[len(result.Profile)-1].Method]++
 			require.Len(m.t, result.Hits, len(expected), filter.expression)
@@ -117,6 +124,23 @@ func (m *catalogModel) checkFilters(methods map[string]int) (recall float64) {
 		}
 	}
 	return float64(foundCount) / float64(expectedCount)
+}
+
+// checkNewestRows searches beside the newest rows that pass filter. Unlike a row's own vector, such a query finds it only by scanning its entry.
+func (m *catalogModel) checkNewestRows(filter catalogFilter) {
+	foundCount, searchCount := 0, 0
+	for index := len(m.writtenKeys) - 1; searchCount < 10; index-- {
+		if row, isLive := m.rows[m.writtenKeys[index]]; isLive && filter.matches(row) {
+			query := client.Query{Vector: slices.Clone(row.vector), TopK: 10, Filter: filter.expression}
+			for component := range query.Vector {
+				query.Vector[component] *= 1 + 0.02*float32(m.random.NormFloat64())
+			}
+			if searchCount++; slices.ContainsFunc(m.runSearch(query).Hits, func(hit client.Hit) bool { return hit.Key == m.writtenKeys[index] }) {
+				foundCount++
+			}
+		}
+	}
+	require.GreaterOrEqual(m.t, foundCount, searchCount-2, filter.expression)
 }
 
 // listMatches returns the keys that pass filter, by their L2 distance from query.

@@ -9,6 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 // listFilter applies the filter of one search of the lists. The expression decides about each row, and the term index excludes
@@ -18,9 +19,10 @@ type listFilter struct {
 	limitedFilter
 	lookup *termLookup
 	search *liveindex.Search
-	// testCount counts the rows that the index has tested. Beyond testLimit, listing the matches would have been cheaper.
-	testCount, testLimit int64
-	selection            *postings.Selection
+	// Listing the matches costs as much as listingCost tests. It is 0 if that would not make the search cheaper.
+	testCount, listingCost int64
+	prefersListing         bool
+	selection              *postings.Selection
 	// mask is nil without a selector, and until it is needed.
 	mask *termindex.Mask
 	// evaluatesOnlyHits is set while the index stands in for the expression on the other rows.
@@ -43,8 +45,10 @@ func (f *listFilter) prepare(scoredCountLimit int) {
 		if lookup.prefersCachedTerms() {
 			f.selection = f.search.SelectCachedTerms(lookup.terms, lookup.selector, lookup.matches, lookup.applied)
 		}
-		if f.testLimit = lookup.getTestLimit(); f.selection == nil && lookup.prefersListing() {
+		if f.selection == nil && lookup.prefersListing() {
 			f.listMatches(scoredCountLimit)
+		} else if f.selection == nil || lookup.selector.Operation != termquery.OperationLookup {
+			f.listingCost = lookup.getListingCost()
 		}
 	}
 	// With fewer live matches the search must be exact, which the lists ensure only for a query with Accept.
@@ -61,7 +65,7 @@ func (f *listFilter) acceptHits(ctx context.Context, hits []replica.Hit) bool {
 // listMatches sets listedRows if there are at most scoredCountLimit matches, and otherwise selection if the lists can locate them.
 func (f *listFilter) listMatches(scoredCountLimit int) {
 	buffer := rowIDPool.Get().(*[]termindex.RowID)
-	*buffer, f.selection, f.testLimit = (*buffer)[:0], nil, 0
+	*buffer, f.selection, f.listingCost, f.prefersListing = (*buffer)[:0], nil, 0, false
 	hasFewRows := true
 	visit := func(rows []termindex.RowID) bool {
 		if hasFewRows && len(*buffer)+len(rows) <= scoredCountLimit {
@@ -88,12 +92,20 @@ func (f *listFilter) listMatches(scoredCountLimit int) {
 	}
 }
 
-func (f *listFilter) isOverTestLimit() bool { return f.testLimit > 0 && f.testCount > f.testLimit }
+// checkWork sets prefersListing once the search has cost as much as listing the matches. A query far from its matches scans many lists and tests many rows.
+func (f *listFilter) checkWork() {
+	f.prefersListing = f.prefersListing || f.listingCost > 0 && max(f.testCount, int64(f.search.GetScannedEntryCount()/entriesPerTest)) > f.listingCost
+}
 
-// attachToQuery calls stop once the search exceeds a limit of the filter.
-func (f *listFilter) attachToQuery(ctx context.Context, query *postings.Query, stop func()) {
+// restrictQuery returns query with the filter. It calls stop once the search exceeds a limit of the filter.
+func (f *listFilter) restrictQuery(ctx context.Context, query postings.Query, stop func()) postings.Query {
 	yield := query.Yield
-	query.Selection = f.selection
+	query.Selection, query.Yield = f.selection, func() {
+		if f.checkWork(); f.prefersListing {
+			stop()
+		}
+		yield()
+	}
 	query.Accept = func(row replica.StoredRow) bool {
 		if yield(); f.isOverLimit() {
 			stop()
@@ -108,12 +120,11 @@ func (f *listFilter) attachToQuery(ctx context.Context, query *postings.Query, s
 	}
 	if mask := f.mask; mask != nil {
 		query.TestRows = func(rows []termindex.RowID) uint64 {
-			if f.testCount += int64(len(rows)); f.isOverTestLimit() {
-				stop()
-			}
+			f.testCount += int64(len(rows))
 			return mask.TestRows(rows)
 		}
 	}
+	return query
 }
 
 // newListMask returns nil without a selector.

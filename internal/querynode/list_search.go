@@ -137,12 +137,11 @@ func (a listSearch) findFilteredHits(ctx context.Context, query postings.Query, 
 	scoredCountLimit := filter.lookup.getMaxScoredCount(query.TopK, a.indexes.vectors.ReadsVectorsFromDisk())
 	for filter.prepare(scoredCountLimit); filter.listedRows == nil; {
 		searchContext, stop := context.WithCancel(ctx)
-		filter.attachToQuery(searchContext, &query, stop)
-		result, isAnswered, err = a.findHits(searchContext, filter.search, query, filter.lookup)
+		result, isAnswered, err = a.findHits(searchContext, filter.search, filter.restrictQuery(searchContext, query, stop), filter.lookup)
 		switch stop(); {
 		case filter.isOverLimit() || ctx.Err() != nil:
 			return result, isAnswered, cmp.Or(err, ctx.Err())
-		case filter.isOverTestLimit():
+		case filter.prefersListing && !isAnswered:
 			filter.listMatches(scoredCountLimit)
 		case isAnswered && filter.evaluatesOnlyHits && !filter.acceptHits(ctx, result.Hits):
 			filter.evaluatesOnlyHits = false

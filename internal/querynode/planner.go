@@ -31,6 +31,8 @@ const (
 	maxScoredCount, scoredRowRatio = 1024, 64
 	// A search of the lists tests about as many rows as hold testsPerMatch matches. Up to minListedCount matches are always listed.
 	testsPerMatch, minListedCount = 200, 16384
+	// Scanning entriesPerTest entries, and refining some of them, costs as much as a test.
+	entriesPerTest = 3
 	// With a selection, a search tests about selectedTestCount members of its groups.
 	selectedTestCount = 4096
 )
@@ -60,8 +62,8 @@ func (l *termLookup) prefersListing() bool {
 	return l.matches.GetMaxCount() <= max(l.estimateTestCount(), minListedCount)
 }
 
-// getTestLimit returns the number of tests after which a search lists the matches instead. That bounds the cost of a wrong estimate.
-func (l *termLookup) getTestLimit() int64 {
+// getListingCost returns the number of tests after which a search lists the matches instead. That bounds the cost of a wrong estimate.
+func (l *termLookup) getListingCost() int64 {
 	return max(l.matches.GetMaxCount()/2, 3*l.estimateTestCount())
 }
 

@@ -27,3 +27,6 @@ func (s *Search) StartSelection() *postings.Selection {
 func (s *Search) AddRows(selection *postings.Selection, rows []termindex.RowID) {
 	selection.AddRows(s.searcher.slots, rows)
 }
+
+// GetScannedEntryCount returns the entries that the running call of FindHits has scanned so far.
+func (s *Search) GetScannedEntryCount() int { return s.searcher.GetPartialResult().ScannedRowCount }

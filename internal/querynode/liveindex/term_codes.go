@@ -1,7 +1,8 @@
 package liveindex
 
 import (
-	"math/bits"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
@@ -17,8 +19,9 @@ import (
 // A category has too many rows to list them for each search, and a query far from it would test many others. So searches cache
 // the rows of such a term by list: a bitmap of its lists, and its code in postings.EntryCodes (journal/filter-planner.md).
 //
-// Invariant: a search selects the entry of every row that it may return. A cached term covers the rows up to its marks, and the search
-// adds the later ones itself. It uses no term with a mark beyond its own view, because that may lack a row which is still live there:
+// Invariant: a search selects the entry of every row that it may return. The cache covers an attribute's rows up to its marks. One search
+// at a time raises those by reading the newest rows, and each search lists the few matches beyond them. The cache may lack rows that were dead
+// when it passed them, so it serves no view that is older than a minPosition:
 //
 //  1. Search A loads a view in which row 7 has the term, and is then preempted.
 //  2. Row 7 is deleted, and the term index drops it. Search B caches the term without that row.
@@ -27,14 +30,14 @@ import (
 const (
 	// The cache holds maxCodedColumnCount attributes, and terms of at most termCacheSize bytes for each.
 	maxCodedColumnCount, termCacheSize = 4, 16 << 20
-	// A list element in over maxTermListShare of the lists is not cached, because a row has too many such terms for its codes.
-	maxTermListShare = 0.5
-	// A term is extended once it lacks maxRecentPositionCount positions.
-	maxRecentPositionCount = 16384
+	// An attribute gets terms from its minUpdateCount-th update on, so that a rare filter does not fill a cache which it never uses.
+	minUpdateCount = 4
+	// The marks are raised once they lag by minCatchUpCount positions. Beyond maxCatchUpCount, which take about 20 ms, the codes are discarded.
+	minCatchUpCount, maxCatchUpCount = 512, 1 << 16
 	// An attribute's codes are discarded at maxCodeAge, which drops those of dead rows, or once maxRewrittenShare of the lists have lost them.
 	maxCodeAge, maxRewrittenShare = 30 * time.Minute, 0.3
-	// One search updates at most maxUpdatedTermCount terms, and starts none after it has listed maxListedRowCount rows.
-	maxUpdatedTermCount, maxListedRowCount = 8, 1 << 17
+	// One search adds at most maxAddedTermCount terms, and starts none after it has listed maxListedRowCount rows.
+	maxAddedTermCount, maxListedRowCount = 8, 1 << 17
 	// Listing maxCachedRowCount rows delays a search by about 0.2 s. Testing rows is cheap for a term on over one in minCachedTermRatio of them.
 	maxCachedRowCount, minCachedTermRatio = 4 << 20, 6
 )
@@ -53,43 +56,47 @@ func newTermCodeCache() *termCodeCache {
 
 func (c *termCodeCache) getByteCount() (byteCount int64) {
 	for _, column := range c.columns.Values() {
-		byteCount += column.codes.GetByteCount() + column.termByteCount.Load()
+		byteCount += column.codes.GetByteCount() + column.termByteCount
 	}
 	return byteCount
 }
 
-// codedColumn is the cached terms of one attribute.
+// codedColumn is the cached terms of one attribute. It is immutable, apart from the contents of codes and of the terms' lists.
 type codedColumn struct {
+	name         termquery.Column
 	codes        *postings.EntryCodes
 	creationTime time.Time
-	// terms maps a term to its *codedTerm.
-	terms         sync.Map
-	termByteCount atomic.Int64
-	// codedTermCount needs updateMutex. Terms share codes once there are more than postings.CodeCount.
+	// marks is indexed by shard.
+	marks         []shardMark
+	terms         map[string]*codedTerm
+	termByteCount int64
+	// Terms share codes once codedTermCount exceeds postings.CodeCount.
 	codedTermCount int
+	updateCount    int
 }
 
-// codedTerm is immutable.
+// shardMark is the rows of slot up to position, for views from minPosition on. It is zero for a shard that no term covers.
+type shardMark struct {
+	position, minPosition uint64
+	slot                  postings.Slot
+}
+
 type codedTerm struct {
 	// lists has a bit for each list with a row. It is nil for a term that is not cached.
-	lists []uint64
+	lists []atomic.Uint64
 	code  uint8
-	// marks is indexed by shard.
-	marks []shardMark
+	// minPositions is indexed by shard, and replaces shardMark.minPosition if that is lower. It is notCovered for a shard whose rows the term lacks.
+	minPositions []uint64
 }
 
-// shardMark is the rows of slot up to position.
-type shardMark struct {
-	position uint64
-	slot     postings.Slot
-}
+const notCovered = math.MaxUint64
 
 // codeSearch finds the cached rows of one selector.
 type codeSearch struct {
 	*Search
-	terms                            *termindex.Collection
-	applied                          []uint64
-	updatedTermCount, listedRowCount int
+	terms                          *termindex.Collection
+	applied                        []uint64
+	addedTermCount, listedRowCount int
 }
 
 // SelectCachedTerms returns entries that include those of matches, which is the lookup of selector at applied and covers every row.
@@ -109,26 +116,21 @@ func (s *codeSearch) selectEntries(selector *termquery.Selector, matches *termin
 	if !isTermSet(selector) {
 		return nil
 	}
-	column := s.findColumn(selector.Column)
+	column := s.findColumn(selector)
 	if column == nil {
 		return nil
 	}
 	var codes postings.CodeSet
-	var lists, floors []uint64
+	lists, floors := make([]uint64, (s.layers.codebook.ListCount()+63)/64), make([]uint64, len(s.applied))
 	for bounds := range slices.Chunk(selector.Bounds, 2) {
-		term := s.findTerm(column, &termquery.Selector{Column: selector.Column, Bounds: bounds})
-		if term == nil || term.lists == nil {
-			return nil
-		} else if lists == nil {
-			lists, floors = make([]uint64, len(term.lists)), slices.Clone(s.applied)
-		}
-		for shardIndex, mark := range term.marks[:len(floors)] {
-			floors[shardIndex] = min(floors[shardIndex], mark.position)
-		}
-		for index, word := range term.lists {
-			lists[index] |= word
+		term := column.terms[bounds[0]]
+		for index := range term.lists {
+			lists[index] |= term.lists[index].Load()
 		}
 		codes.Add(term.code)
+	}
+	for shardIndex := range floors {
+		floors[shardIndex] = column.marks[shardIndex].position
 	}
 	selection := s.searcher.StartSelection()
 	selection.AddCodes(column.codes, codes, lists)
@@ -143,9 +145,9 @@ func (s *codeSearch) selectEntries(selector *termquery.Selector, matches *termin
 	return selection
 }
 
-// isTermSet reports whether selector is a lookup of at least one term, and at most postings.CodeCount, without a range.
+// isTermSet reports whether selector is a lookup of at least one term, and at most postings.CodeCount, without a range. A list has too many terms for its codes.
 func isTermSet(selector *termquery.Selector) bool {
-	if selector.Operation != termquery.OperationLookup || len(selector.Bounds) == 0 || len(selector.Bounds) > 2*postings.CodeCount {
+	if selector.Operation != termquery.OperationLookup || !selector.Column.IsSingleValued() || len(selector.Bounds) == 0 || len(selector.Bounds) > 2*postings.CodeCount {
 		return false
 	}
 	for bounds := range slices.Chunk(selector.Bounds, 2) {
@@ -156,107 +158,167 @@ func isTermSet(selector *termquery.Selector) bool {
 	return true
 }
 
-// findColumn returns nil if the column has no valid codes, and cannot get them now.
-func (s *codeSearch) findColumn(name termquery.Column) *codedColumn {
-	cache, lists := s.layers.termCodes, s.layers.lists
-	column, _ := cache.columns.Get(name)
-	if column != nil && column.codes.IsValid(lists) && time.Since(column.creationTime) < maxCodeAge && column.codes.EstimateRewrittenShare(lists) < maxRewrittenShare {
-		return column
+// findColumn returns nil unless the cache has or gets all terms of selector, in a state that suits the search.
+func (s *codeSearch) findColumn(selector *termquery.Selector) *codedColumn {
+	cache := s.layers.termCodes
+	column, lag := s.loadColumn(selector.Column)
+	isUsable, isComplete := s.checkTerms(column, selector)
+	if (isUsable && lag >= minCatchUpCount || !isComplete) && cache.updateMutex.TryLock() {
+		defer cache.updateMutex.Unlock()
+		column = s.updateColumn(selector)
+		isUsable, _ = s.checkTerms(column, selector)
 	}
-	// Without this condition, more attributes than the cache holds would replace each other in every search.
-	_, oldest, _ := cache.columns.GetOldest()
-	if column == nil && cache.columns.Len() == maxCodedColumnCount && oldest != nil && time.Since(oldest.creationTime) < maxCodeAge || !cache.updateMutex.TryLock() {
+	if !isUsable {
 		return nil
 	}
-	defer cache.updateMutex.Unlock()
-	codes := lists.NewEntryCodes()
-	if codes == nil {
-		return nil
-	}
-	column = &codedColumn{codes: codes, creationTime: time.Now()}
-	cache.columns.Add(name, column)
 	return column
 }
 
-// findTerm returns nil unless column has or gets the rows of selector, a lookup of one term, in a state that suits the search.
-func (s *codeSearch) findTerm(column *codedColumn, selector *termquery.Selector) *codedTerm {
-	stored, _ := column.terms.Load(selector.Bounds[0])
-	term, _ := stored.(*codedTerm)
-	var recentCount uint64
-	if term != nil && term.lists != nil {
-		for shardIndex, applied := range s.applied {
-			switch mark := term.marks[shardIndex]; {
-			case applied == 0:
-			case mark.position > applied || mark.position > 0 && mark.slot != s.searcher.slots[shardIndex]:
-				return nil
-			default:
-				recentCount += applied - mark.position
+// loadColumn returns nil unless the column has valid codes. lag counts the positions of the search's views beyond its marks.
+func (s *codeSearch) loadColumn(name termquery.Column) (_ *codedColumn, lag uint64) {
+	lists := s.layers.lists
+	column, _ := s.layers.termCodes.columns.Get(name)
+	if column == nil || !column.codes.IsValid(lists) || time.Since(column.creationTime) > maxCodeAge || column.codes.EstimateRewrittenShare(lists) > maxRewrittenShare {
+		return nil, 0
+	}
+	for shardIndex, applied := range s.applied {
+		if mark := column.marks[shardIndex]; applied > 0 && mark.position > 0 {
+			if lag += applied - min(mark.position, applied); mark.slot != s.searcher.slots[shardIndex] || lag > maxCatchUpCount {
+				return nil, 0
 			}
 		}
 	}
-	mayUpdate := s.updatedTermCount < maxUpdatedTermCount && s.listedRowCount < maxListedRowCount && (term != nil || column.termByteCount.Load() < termCacheSize)
-	if term != nil && recentCount < maxRecentPositionCount || !mayUpdate || !s.layers.termCodes.updateMutex.TryLock() {
-		if recentCount >= 2*maxListedRowCount {
+	return column, lag
+}
+
+// checkTerms takes a result of loadColumn. isComplete is false if an update could make the column usable for selector.
+func (s *codeSearch) checkTerms(column *codedColumn, selector *termquery.Selector) (isUsable, isComplete bool) {
+	if column == nil {
+		return false, false
+	}
+	isUsable, isComplete = true, true
+	for bounds := range slices.Chunk(selector.Bounds, 2) {
+		switch term := column.terms[bounds[0]]; {
+		case term == nil:
+			isUsable, isComplete = false, column.termByteCount >= termCacheSize
+		case term.lists == nil:
+			return false, true
+		default:
+			for shardIndex, applied := range s.applied {
+				if minPosition := term.minPositions[shardIndex]; applied < minPosition && applied > 0 {
+					isUsable, isComplete = false, isComplete && minPosition != notCovered
+				}
+			}
+		}
+	}
+	for shardIndex, applied := range s.applied {
+		isUsable = isUsable && (applied == 0 || applied >= column.marks[shardIndex].minPosition)
+	}
+	return isUsable, isComplete
+}
+
+// updateColumn raises the marks to the search's views, and adds some of the missing terms of selector. It needs updateMutex.
+func (s *codeSearch) updateColumn(selector *termquery.Selector) *codedColumn {
+	cache := s.layers.termCodes
+	previous, _ := s.loadColumn(selector.Column)
+	if previous == nil {
+		// Without this condition, more attributes than the cache holds would replace each other in every search.
+		if _, oldest, _ := cache.columns.GetOldest(); cache.columns.Len() == maxCodedColumnCount && !cache.columns.Contains(selector.Column) && time.Since(oldest.creationTime) < maxCodeAge {
 			return nil
 		}
-		return term
+		previous = &codedColumn{name: selector.Column, codes: s.layers.lists.NewEntryCodes(), creationTime: time.Now(), marks: make([]shardMark, len(s.searcher.slots))}
+		if previous.codes == nil {
+			return nil
+		}
 	}
-	defer s.layers.termCodes.updateMutex.Unlock()
-	s.updatedTermCount++
-	extended := s.extendTerm(column, term, selector)
-	if extended == nil {
+	column := new(*previous)
+	if column.updateCount++; !s.raiseMarks(column) {
 		return nil
 	}
-	if _, wasCached := column.terms.Swap(selector.Bounds[0], extended); !wasCached {
-		const mapEntrySize = 128
-		column.termByteCount.Add(int64(mapEntrySize + len(selector.Bounds[0]) + 8*len(extended.lists) + 16*len(extended.marks)))
+	for bounds := range slices.Chunk(selector.Bounds, 2) {
+		if column.updateCount < minUpdateCount || s.addedTermCount == maxAddedTermCount || s.listedRowCount >= maxListedRowCount {
+			break
+		}
+		single := &termquery.Selector{Column: selector.Column, Bounds: bounds}
+		if _, isComplete := s.checkTerms(column, single); !isComplete {
+			s.addTerm(column, single)
+		}
 	}
-	return extended
+	cache.columns.Add(selector.Column, column)
+	return column
 }
 
-// extendTerm returns previous, which may be nil, with the rows of the search's views. It returns nil if the term index cannot tell.
-func (s *codeSearch) extendTerm(column *codedColumn, previous *codedTerm, selector *termquery.Selector) *codedTerm {
+// raiseMarks adds the rows of the search's views beyond the marks to their terms. It fails if a row is corrupt.
+func (s *codeSearch) raiseMarks(column *codedColumn) (isIntact bool) {
+	column.marks = slices.Clone(column.marks)
+	extractor := termquery.NewExtractor(column.name)
+	var verifier replica.RowVerifier
+	for shardIndex, applied := range s.applied {
+		mark, slot := &column.marks[shardIndex], s.searcher.slots[shardIndex]
+		if applied <= mark.position {
+			continue
+		}
+		view := s.searcher.views[slot].View
+		for position := mark.position + 1; column.codedTermCount > 0 && mark.position > 0 && position <= applied; position++ {
+			row, isStored := view.FindStoredRow(position)
+			if !isStored {
+				// Only a write up to the checkpoint can have made a compaction drop the row.
+				mark.minPosition = max(mark.minPosition, view.Manifest().Checkpoint)
+				continue
+			}
+			if verifier.VerifyFields(row) != nil {
+				return false
+			}
+			// A row has one term.
+			terms, ends := extractor.ExtractTerms(row.GetKey(), row.GetAttributes())
+			if term := column.terms[string(terms[ends[0]:ends[1]])]; term != nil && term.lists != nil {
+				column.codes.AddRows(s.searcher.Searcher, s.searcher.slots, []termindex.RowID{termindex.NewRowID(uint32(shardIndex), position)}, term.code, term.lists)
+			}
+		}
+		if mark.position, mark.slot = applied, slot; view.GetCorruption() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// addTerm adds the rows of selector, a lookup of one term, in the shards whose marks are at the search's views.
+func (s *codeSearch) addTerm(column *codedColumn, selector *termquery.Selector) {
+	s.addedTermCount++
 	matches := s.terms.Lookup(selector, s.applied)
 	defer matches.Release()
-	listCount := s.layers.codebook.ListCount()
-	term := &codedTerm{lists: make([]uint64, (listCount+63)/64), marks: make([]shardMark, len(s.searcher.slots))}
+	listCount, previous := s.layers.codebook.ListCount(), column.terms[selector.Bounds[0]]
+	term := &codedTerm{}
 	switch {
 	case len(matches.GetUncoveredRanges()) > 0:
-		return nil
+		return
 	case previous != nil:
-		term.code = previous.code
-		copy(term.lists, previous.lists)
-		copy(term.marks, previous.marks)
-	case matches.GetMaxCount() > maxCachedRowCount || matches.EstimateCount() > s.liveRowCount/minCachedTermRatio:
-		return &codedTerm{}
-	default:
-		term.code = uint8(1 + column.codedTermCount%postings.CodeCount)
+		term = &codedTerm{previous.lists, previous.code, slices.Clone(previous.minPositions)}
+	case matches.GetMaxCount() <= maxCachedRowCount && matches.EstimateCount() <= s.liveRowCount/minCachedTermRatio:
+		term = &codedTerm{make([]atomic.Uint64, (listCount+63)/64), uint8(1 + column.codedTermCount%postings.CodeCount), slices.Repeat([]uint64{notCovered}, len(column.marks))}
 	}
-	floors := make([]uint64, len(s.applied))
-	for shardIndex, applied := range s.applied {
-		if floors[shardIndex] = term.marks[shardIndex].position; applied > 0 {
-			term.marks[shardIndex] = shardMark{applied, s.searcher.slots[shardIndex]}
+	if term.lists != nil {
+		floors := slices.Clone(s.applied)
+		for shardIndex, applied := range s.applied {
+			if term.minPositions[shardIndex] == notCovered && applied > 0 && applied == column.marks[shardIndex].position {
+				floors[shardIndex], term.minPositions[shardIndex] = 0, applied
+			}
 		}
+		matches.VisitRows(floors, func(rows []termindex.RowID) bool {
+			column.codes.AddRows(s.searcher.Searcher, s.searcher.slots, rows, term.code, term.lists)
+			s.listedRowCount += len(rows)
+			return true
+		})
 	}
-	matches.VisitRows(floors, func(rows []termindex.RowID) bool {
-		column.codes.AddRows(s.searcher.Searcher, s.searcher.slots, rows, term.code, term.lists)
-		if s.listedRowCount += len(rows); !selector.Column.IsSingleValued() && float64(countBits(term.lists)) > maxTermListShare*float64(listCount) {
-			term = &codedTerm{}
-		}
-		return term.lists != nil
-	})
 	if matches.GetError() != nil {
-		return nil
+		return
 	}
-	if previous == nil && term.lists != nil {
-		column.codedTermCount++
+	if previous == nil {
+		const mapEntrySize = 128
+		column.termByteCount += int64(mapEntrySize + len(selector.Bounds[0]) + 8*(len(term.lists)+len(term.minPositions)))
+		column.codedTermCount += min(len(term.lists), 1)
 	}
-	return term
-}
-
-func countBits(words []uint64) (count int) {
-	for _, word := range words {
-		count += bits.OnesCount64(word)
-	}
-	return count
+	terms := map[string]*codedTerm{}
+	maps.Copy(terms, column.terms)
+	terms[selector.Bounds[0]], column.terms = term, terms
 }

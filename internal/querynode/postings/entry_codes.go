@@ -81,7 +81,7 @@ func (c *EntryCodes) EstimateRewrittenShare(l *Lists) float64 {
 func (c *EntryCodes) GetByteCount() int64 { return c.byteCount.Load() }
 
 // AddRows gives code to the entries of rows, and sets the bits of their lists in bitmap. It invalidates the searcher's Selection.
-func (c *EntryCodes) AddRows(searcher *Searcher, slots []Slot, rows []termindex.RowID, code uint8, bitmap []uint64) {
+func (c *EntryCodes) AddRows(searcher *Searcher, slots []Slot, rows []termindex.RowID, code uint8, bitmap []atomic.Uint64) {
 	selection := searcher.StartSelection()
 	if selection.isAll {
 		return
@@ -90,7 +90,9 @@ func (c *EntryCodes) AddRows(searcher *Searcher, slots []Slot, rows []termindex.
 		if int(at.getList()) >= len(c.lists) {
 			continue
 		}
-		bitmap[at.getList()/64] |= 1 << (at.getList() % 64)
+		if word, bit := &bitmap[at.getList()/64], uint64(1)<<(at.getList()%64); word.Load()&bit == 0 {
+			word.Or(bit)
+		}
 		target, index := &c.lists[at.getList()], at.getIndex()&(1<<selection.lists.locator.indexBitCount-1)
 		if at.getGeneration() != uint8(target.generation%2) {
 			target.isStale.Store(true)

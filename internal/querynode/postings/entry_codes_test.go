@@ -2,10 +2,12 @@ package postings_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -23,11 +25,11 @@ func TestEntryCodesSelectEveryRowOfTheirTermsThroughSweeps(t *testing.T) {
 		views, slots := m.acquireViews()
 		searcher, codes := m.lists.NewSearcher(m.space.ComputeDistances), m.lists.NewEntryCodes()
 		var queries [termCount]postings.Query
-		var termLists [termCount][]uint64
+		var termLists [termCount][]atomic.Uint64
 		for term := range queries {
 			queries[term] = postings.Query{Vector: m.drawVector(), TopK: modelShardCount * modelKeyCount, TargetRecall: 0.5}
 			attachFilter(t, &queries[term], fmt.Sprint("attributes.group == ", term))
-			termLists[term] = make([]uint64, (m.codebook.ListCount()+63)/64)
+			termLists[term] = make([]atomic.Uint64, (m.codebook.ListCount()+63)/64)
 			for slot, positions := range selectRows(slots, queries[term]) {
 				for _, position := range positions {
 					codes.AddRows(searcher, []postings.Slot{slot}, []termindex.RowID{termindex.NewRowID(0, position)}, uint8(1+term), termLists[term])
@@ -44,7 +46,7 @@ func TestEntryCodesSelectEveryRowOfTheirTermsThroughSweeps(t *testing.T) {
 				var accepted postings.CodeSet
 				accepted.Add(uint8(1 + term))
 				query.Selection = searcher.StartSelection()
-				query.Selection.AddCodes(codes, accepted, termLists[term])
+				query.Selection.AddCodes(codes, accepted, cast.Slice[uint64](termLists[term]))
 				result, err = searcher.Search(t.Context(), slots, &query)
 				require.NoError(t, err)
 				require.Equal(t, expected, copyHits(result.Hits), "term %d", term)

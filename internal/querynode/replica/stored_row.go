@@ -20,6 +20,11 @@ func (v *View) FindLiveRow(position uint64) (_ StoredRow, isLive bool) {
 	if position > v.applied || v.superseded.contains(position) {
 		return StoredRow{}, false
 	}
+	return v.FindStoredRow(position)
+}
+
+// FindStoredRow is FindLiveRow for an applied position, but also returns a superseded row that no compaction has dropped.
+func (v *View) FindStoredRow(position uint64) (_ StoredRow, isStored bool) {
 	p, row, isStored := v.layout.locateRow(position)
 	if !isStored && p != nil {
 		// The position is absent exactly if the row found is also the first after it.
