@@ -127,10 +127,10 @@ func (b *build) buildFile(w *worker, table *termTable, gap Range) (_ Range, exis
 		return gap, false, err
 	}
 	c.collection.node.metrics.builtRows.Add(float64(len(table.rowIDs)))
-	c.mutex.Lock()
+	c.lock()
 	c.attachSegmentLocked(built, minApplied, b.generations, nil)
 	isClosed := c.isClosed
-	c.mutex.Unlock()
+	c.unlock()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.hasWorked = true

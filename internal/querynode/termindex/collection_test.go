@@ -336,3 +336,18 @@ func TestPhotosMeetTheSizeTargetAndAreEstimated(t *testing.T) {
 	byteCount := f.node.sumSegments(func(s *segment) int64 { return int64(len(s.GetBytes())) })()
 	require.Less(t, byteCount, 3*f.node.sumSegments(func(s *segment) int64 { return s.GetPostingCount() })())
 }
+
+func TestRowsAreAppliedWhileALookupHoldsTheColumn(t *testing.T) {
+	f := newFixture(t, 3, useSmallFiles)
+	f.writeColors(0, 100, "blue")
+	f.requireIndexed(colorFilter)
+	f.waitUntilIdle()
+	held := f.getColumn("color", termquery.KindValues)
+	held.lock()
+	f.writeColors(50, 150, "red")
+	f.writeColors(140, 150, "green")
+	held.unlock()
+	isComplete, err := f.checkCurrentLookup(colorFilter)
+	require.NoError(t, err)
+	require.True(t, isComplete, "the lookup has the deferred rows without a build")
+}

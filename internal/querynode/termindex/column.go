@@ -3,7 +3,6 @@ package termindex
 import (
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +14,6 @@ import (
 const (
 	// maxMemtableByteCount ends a memtable of long values or lists early. minMemtableByteCount applies while memory is short.
 	maxMemtableByteCount, minMemtableByteCount = 20 << 20, 64 << 10
-	// rowsPerLock bounds the time for which a large record delays a lookup.
-	rowsPerLock = 32
 )
 
 // column indexes one termquery.Column in all of the node's shards. Applied rows enter a memtable, a flush turns that into a
@@ -38,8 +35,8 @@ type column struct {
 	merges          [sizeClassCount]task
 	isBuilding      atomic.Bool
 
-	// mutex guards the fields below. Its holder does no I/O.
-	mutex  sync.Mutex
+	// columnLock guards the fields below. Its holder does no I/O.
+	columnLock
 	layout *layout
 	// memtables ascend by age. The first frozenCount await their flush, and a further one takes the applied rows.
 	memtables   []*memtable
@@ -90,30 +87,15 @@ func (c *column) runJobs(t *task, runJob func() (hasWorked bool, _ error)) {
 	}
 }
 
-// addRecord adds the rows of committed above the position after.
-func (c *column) addRecord(shardIndex uint32, firstPosition, after uint64, committed record.Record) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var active *memtable
-	for index, row := range committed.RowsWithoutVectors() {
-		position := firstPosition + uint64(index)
-		if position <= after || c.isClosed {
-			continue
-		} else if active == nil {
-			active = c.getActiveMemtableLocked()
-		}
-		if active.extendSpan(shardIndex, position-1, position); !row.Deleted {
-			active.addRow(NewRowID(shardIndex, position), row.Key, row.Attributes)
-		}
-		if index == committed.RowCount()-1 {
-			c.accountMemtableLocked(active)
-		} else if index%rowsPerLock == rowsPerLock-1 {
-			c.accountMemtableLocked(active)
-			c.mutex.Unlock()
-			active = nil
-			c.mutex.Lock()
-		}
+func (c *column) addRowLocked(shardIndex uint32, position uint64, row record.Row) {
+	if c.isClosed {
+		return
 	}
+	active := c.getActiveMemtableLocked()
+	if active.extendSpan(shardIndex, position-1, position); !row.Deleted {
+		active.addRow(NewRowID(shardIndex, position), row.Key, row.Attributes)
+	}
+	c.accountMemtableLocked(active)
 }
 
 func (c *column) getActiveMemtableLocked() *memtable {
@@ -152,8 +134,8 @@ func (c *column) accountMemtableLocked(active *memtable) {
 
 // freezeOldMemtable freezes the active memtable if it was created before cutoff.
 func (c *column) freezeOldMemtable(cutoff time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.lock()
+	defer c.unlock()
 	if len(c.memtables) > c.frozenCount && c.memtables[c.frozenCount].creationTime.Before(cutoff) {
 		c.previousSize = tableSize{}
 		c.frozenCount++
@@ -179,27 +161,27 @@ func (c *column) appendRecentSpansLocked(spans []span) []span {
 // flushMemtables discards a memtable that it cannot store, and leaves the report of the failure to the build that follows.
 func (c *column) flushMemtables() {
 	for c.collection.ctx.Err() == nil {
-		c.mutex.Lock()
+		c.lock()
 		if c.frozenCount == 0 {
-			c.mutex.Unlock()
+			c.unlock()
 			return
 		}
 		table := c.memtables[0]
 		ranges, firstValidRows, generations := table.listRanges(), table.firstValidRows, slices.Clone(c.generations)
-		c.mutex.Unlock()
+		c.unlock()
 
 		var flushed *segment
 		err := c.collection.runWorker(c.collection.node.flushSlots, func(w *worker) (err error) {
 			flushed, err = c.writeTable(w, table.termTable, ranges, firstValidRows, table.creationTime)
 			return err
 		})
-		c.mutex.Lock()
+		c.lock()
 		if c.removeMemtableLocked(table); err == nil {
 			c.attachSegmentLocked(flushed, nil, generations, nil)
 		} else {
 			c.builds.request()
 		}
-		c.mutex.Unlock()
+		c.unlock()
 	}
 }
 
@@ -253,8 +235,8 @@ func (c *column) setSegmentsLocked(segments []attachedSegment) {
 
 // trimShard discards all that depends on the positions of a shard above end, and starts the shard's next generation.
 func (c *column) trimShard(shardIndex uint32, end uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.lock()
+	defer c.unlock()
 	c.generations[shardIndex]++
 	for _, table := range c.memtables {
 		table.discardShard(shardIndex)
@@ -272,8 +254,8 @@ func (c *column) trimShard(shardIndex uint32, end uint64) {
 
 // dropSegments leaves the positions of the segments that isDropped selects to a build.
 func (c *column) dropSegments(isDropped func(attachedSegment) bool) (droppedCount int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.lock()
+	defer c.unlock()
 	segments := slices.DeleteFunc(slices.Clone(c.layout.segments), isDropped)
 	if droppedCount = len(c.layout.segments) - len(segments); droppedCount > 0 {
 		c.setSegmentsLocked(segments)
@@ -299,14 +281,14 @@ type columnState struct {
 }
 
 func (c *column) acquireState() columnState {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.lock()
+	defer c.unlock()
 	return columnState{c.layout.retain(), c.appendRecentSpansLocked(nil), slices.Clone(c.generations), c.version, c.isClosed}
 }
 
 func (c *column) close() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.lock()
+	defer c.unlock()
 	for c.isClosed = true; len(c.memtables) > 0; {
 		c.removeMemtableLocked(c.memtables[0])
 	}

@@ -37,12 +37,12 @@ type columnMatches struct {
 // startLookups reads no file. The caller releases the result's layout.
 func (c *column) startLookups(lookups []*termquery.Selector, applied []uint64, scratch *scratch) *columnMatches {
 	m := &columnMatches{applied: applied}
-	c.mutex.Lock()
+	c.lock()
 	m.layout, scratch.spans = c.layout.retain(), c.appendRecentSpansLocked(scratch.spans[:0])
 	for _, table := range c.memtables {
 		m.memtables = append(m.memtables, table.startLookups(lookups))
 	}
-	c.mutex.Unlock()
+	c.unlock()
 	m.routes = m.layout.getRoutes()
 	for shardIndex, end := range applied {
 		if end > 0 {

@@ -198,8 +198,8 @@ func (m *merge) replaceInputs(generations []uint64, auditTime time.Time) error {
 		return err
 	}
 	c.collection.node.metrics.mergedRows.Add(float64(merged.GetIndexedRowCount()))
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.lock()
+	defer c.unlock()
 	c.attachSegmentLocked(merged, minApplied, generations, m.inputs)
 	return nil
 }

@@ -138,8 +138,8 @@ func (n *Node) sumColumns(getValue func(*column) int64) func() int64 {
 
 func (n *Node) sumSegments(getValue func(*segment) int64) func() int64 {
 	return n.sumColumns(func(c *column) (sum int64) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
+		c.lock()
+		defer c.unlock()
 		for s := range c.layout.iterateSegments {
 			sum += getValue(s)
 		}
