@@ -112,6 +112,9 @@ func TestInt8RowsAreEqualInEveryCopyAndAfterEveryRecovery(t *testing.T) {
 	running.WaitForProgress()
 	running.Stop()
 	collection.VerifyHistory()
+	// Stop has canceled the writes in flight, which may commit until their client closes.
+	require.NoError(t, cluster.Client.Close())
+	cluster.Client = cluster.NewClient(client.Config{})
 	expected, _ := scanAllRows(t, cluster.Client, collection.Name)
 	query := client.Query{Vector: slices.Repeat([]float32{0.3}, schema.Dimension), TopK: 1000}
 	expectedHits := searchHits(t, cluster.Client, collection.Name, query)
