@@ -78,13 +78,46 @@ recall of 0.968, 0.974 and 0.978, for 39, 45 and 67 vectors. An entry's slack is
 A code has one bit for each dimension, relative to the mean of up to 32 members. They are written in the background, because only that needs vectors, and a member without one is rescored.
 At a margin of 2.2, 1.8 and 1.5 standard errors, a shoot query read 62, 51 and 45 vectors, with a recall of 0.995, 0.994 and 0.991. They share the margin of the entries.
 
-Codes for all groups of 20 would take 130 bytes a row, so they get only the memory that the groups have saved. The first version encoded the newest groups first. The largest ones then had
+Codes for all groups of 20 would take 130 bytes a row, so they get only the memory that the groups have saved, or half as much again as the lists while the node has plenty. The first version encoded the newest groups first. The largest ones then had
 no codes, and a shoot query still read 139 vectors.
 
 ## Second entries
 
 A group's second entry is derived from the code of its first, so it needs no vector either. At about 6,500 scanned entries, 1.7% of the held-out queries were poor without any, 0.4% with
 entries for groups of four, and 0.3% with entries for pairs. Pairs get one, because many nodes divide a shoot into pairs.
+
+Second entries for all rows, with twice the lists, used to be chosen from 8 million rows of a node on. With 5 million generated rows in shoots they gained nothing, in one run each,
+so that threshold now counts a group as one row.
+
+| Codebook | Lists | Bytes a row | Held-out µs, at a recall of 0.97-0.98 | At 0.987-0.989 |
+|---|---|---|---|---|
+| One entry | 8,142 | 141 | 342 | 489 |
+| Two entries | 15,047 | 181 | 454 | 578 |
+
+## Low dimensions
+
+At 64 dimensions an entry has 37 bytes and a member 16, so groups save no memory for codes. With 2 million rows in shoots, training without near-duplicates raised the vectors of a held-out search from 136 to 366.
+Below 256 dimensions, training therefore keeps near-duplicates, and an insert compares only the newest 128 entries. That search then reads 148 vectors, in 325 µs instead of the previous engine's 462.
+Adding a plain row there takes 1.4 µs instead of 0.8. It took 2.0 before the comparison of the signs had an AVX2 kernel.
+
+## A new topic
+
+These are held-out queries of a generated topic of 300,000 rows in shoots, beside 1.5 million other rows on one node. Each is a single run.
+
+| Extension's sample | Lists | Entries read | µs | Recall |
+|---|---|---|---|---|
+| No extension | | 216,700 | 17,900 | 0.91 |
+| 4,096 rows of 2 shoots | 160 | 144,100 | 10,700 | 0.86 |
+| 4,096 rows of 65 shoots | 115 | 212,600 | 5,600 | 0.88 |
+| 4,096 rows of 3,107 shoots | 140 | 14,800 | 227 | 0.99 |
+| 49,444 rows of as many shoots | 1,997 | 4,800 | 282 | 0.97 |
+
+The first extension is thus the whole gain, if its sample has a few hundred distinct rows. Three rules changed, and none was measured at 10 million rows:
+
+- An extension is trained again on twice the rows if most rows that arrive during its training are its outliers too. Their median relative residual was over 100 for 8 to 104 shoots, and under 1.1 for 132 to 1,347.
+  Those of 132 and 233 shoots pass, although they cost 2 ms, and are replaced once their lists are oversized.
+- The first extension lost its high priority once 50,000 rows had arrived since the topic began, which takes 1.25 s at 40,000 rows/s. That limit now grows with the cores, and with a backlog of reads.
+- A replacement waits until the lists have twice the base's size.
 
 ## Removing rows
 
@@ -104,6 +137,8 @@ No other function exceeds 5%, and the router takes 10%.
 | Load the next run inside the kernel, one or three runs ahead | 12% slower than loading 64 runs first |
 | Load only the ends and the middle of each run, or nothing | 20% slower |
 | Load 8 or 32 runs in turn, instead of 4 | 5% and 27% less bandwidth |
+| An AVX2 kernel for the sketches | 17 ns instead of 20, which is 0.5% of a search. Not kept |
 | Half as many lists | 9-48% slower at equal recall, in single runs |
 | **In a deep search, refine a quarter more rows than needed in each pass** | Text queries over CLIP images take 16% less |
+| **Refine again after a second scan**, instead of keeping a map of the refined rows | The map was a fifth of the profile of a saturated node whose filters rejected a new topic |
 | **The pages of a short list inside its state; an open-addressing set of resolved rows; SIMD tails in the selection** | Each removed 2-4% of a profile, which is below the noise of a timing |

@@ -38,10 +38,11 @@ func (s *referenceSet) addReference(added reference) (isNew bool) {
 	}
 	mask := uint64(len(s.cells) - 1)
 	for index := uint64(added) * 0x9e3779b97f4a7c15 >> bits.LeadingZeros64(mask); ; index = (index + 1) & mask {
-		if s.cells[index] == 0 {
+		switch s.cells[index] {
+		case 0:
 			s.cells[index], s.count = added, s.count+1
 			return true
-		} else if s.cells[index] == added {
+		case added:
 			return false
 		}
 	}
