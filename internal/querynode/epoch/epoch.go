@@ -17,6 +17,8 @@ type Readers struct {
 	// epochs are in the order of their start. The first has a reader.
 	epochs   []*Epoch
 	isClosed bool
+	// runningBatches counts the calls of EndRead that are running deferred functions.
+	runningBatches sync.WaitGroup
 }
 
 // Epoch is the reads that began between two calls of Defer, and the functions that were deferred before the next read began.
@@ -61,6 +63,10 @@ func (e *Epoch) EndRead() {
 		due = append(due, r.epochs[0].deferred...)
 		r.epochs = slices.Delete(r.epochs, 0, 1)
 	}
+	if len(due) > 0 {
+		r.runningBatches.Add(1)
+		defer r.runningBatches.Done()
+	}
 	r.mutex.Unlock()
 	for _, function := range due {
 		function()
@@ -88,10 +94,11 @@ func (r *Readers) WaitForReaders(ctx context.Context) error {
 	return ended.Wait(ctx)
 }
 
-// Close refuses further reads, and waits for the running ones.
+// Close refuses further reads, and waits for the running ones and for the functions that were deferred until their end.
 func (r *Readers) Close() {
 	r.mutex.Lock()
 	r.isClosed = true
 	r.mutex.Unlock()
 	_ = r.WaitForReaders(context.Background()) // That context does not end.
+	r.runningBatches.Wait()
 }

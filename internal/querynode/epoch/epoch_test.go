@@ -61,3 +61,22 @@ func TestCloseWaitsForRunningReadsAndRefusesLaterOnes(t *testing.T) {
 		<-closed
 	})
 }
+
+func TestCloseWaitsForARunningDeferredFunction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var readers Readers
+		read, proceed, closed := readers.BeginRead(), make(chan struct{}), make(chan struct{}, 1)
+		readers.Defer(func() { <-proceed })
+		go read.EndRead()
+		synctest.Wait()
+		go func() {
+			readers.Close()
+			closed <- struct{}{}
+		}()
+		synctest.Wait()
+		closedCount := len(closed)
+		close(proceed)
+		<-closed
+		require.Zero(t, closedCount, "Close returned while the function could read the memory")
+	})
+}
