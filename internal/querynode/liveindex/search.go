@@ -23,7 +23,7 @@ const (
 	candidatesPerHit  = 16
 	// maxIdleSearcherSize suffices for a search that scans about a million rows.
 	maxIdleSearcherSize = 6 << 20
-	// maxTargetRecall is the highest for which the stopping rules have been measured (journal/index-stopping.md).
+	// maxTargetRecall is the highest for which the stopping rules have been measured (journal/list-stopping-rule.md).
 	maxTargetRecall = 0.999
 )
 

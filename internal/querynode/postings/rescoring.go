@@ -20,9 +20,11 @@ const (
 	minRescoringStep = 8
 )
 
-// getErrorMargin returns the point of a normal distribution whose tail shrinks in proportion to the allowed misses.
+// getErrorMargin returns the point of a normal distribution whose tail shrinks in proportion to the allowed misses. Above the default
+// target it grows faster, because the errors of real embeddings have heavier tails.
 func (q *Query) getErrorMargin() float64 {
-	return math.Sqrt(max(defaultErrorMargin*defaultErrorMargin+float64(2*q.getTargetRecallAdjustment()), 1))
+	adjustment := q.getTargetRecallAdjustment()
+	return math.Sqrt(max(defaultErrorMargin*defaultErrorMargin+max(2*adjustment, 3*adjustment), 1))
 }
 
 // countPossibleHits returns how many of hitCount hits may outlast a merge with those of other shards.

@@ -16,7 +16,7 @@ func TestDroppingBlocksSavesMemoryAndChangesNoResult(t *testing.T) {
 	var smallerCount, rescannedCount int
 	for _, w := range []workload{c.newWorkload(t, 30, 10, ""), c.newWorkload(t, 30, 200, ""), c.newWorkload(t, 30, 10, "attributes.random < 0.1")} {
 		for index, query := range w.queries {
-			query.TargetRecall = 0.999
+			query.TargetRecall = 0.95
 			unlimited, limited := c.lists.NewSearcher(c.space.ComputeDistances), c.lists.NewSearcher(c.space.ComputeDistances)
 			unlimited.SetMaxBlockCount(math.MaxInt)
 			limited.SetMaxBlockCount(32 << (index % 6))

@@ -14,6 +14,8 @@ const (
 	// A query is remote if its dot product with its own centroid is below maxRemoteDotShare of a usual row's.
 	maxRemoteDotShare   = 0.55
 	remoteMagnification = 5
+	// The limits that are assumed for tails and groups suit margins up to usualErrorMargin.
+	usualErrorMargin = 2
 	// maxUnitError allows for the rounding of a unit vector to a stored type. It adds a fifth of the usual error of an estimate at most.
 	maxUnitError = 0.005
 )
@@ -24,6 +26,9 @@ func (q *Query) SetErrorMargin(errorMargin float64) { q.errorMargin = errorMargi
 
 // GetErrorMargin returns the argument of SetErrorMargin.
 func (q *Query) GetErrorMargin() float64 { return q.errorMargin }
+
+// getAssumptionScale returns the factor by which errorMargin widens the limits that are assumed for tails and for the members of groups.
+func getAssumptionScale(errorMargin float64) float64 { return max(errorMargin/usualErrorMargin, 1) }
 
 // SetUnitRows declares from the next Prepare on whether all rows have a norm of 1. That lets L2 magnify a remote query, as Cosine does.
 // Its estimates for a shorter row are then too high.

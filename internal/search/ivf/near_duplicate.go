@@ -277,7 +277,7 @@ func (r GroupRadius) ScaleToMemberCount(memberCount int) GroupRadius {
 
 // getGroupWeight returns by how much, for each unit of its separation, a member of a group may be nearer than another member at distance.
 func (q *Query) getGroupWeight(layerIndex uint8, distance float32) float64 {
-	weight := q.book.getGroupCosine() * q.layers[layerIndex].convertRadius(1)
+	weight := q.book.getGroupCosine() * q.layers[layerIndex].convertRadius(1) * getAssumptionScale(q.errorMargin)
 	if q.layers[layerIndex].magnification != 1 {
 		weight *= remoteGroupShare
 	}

@@ -86,7 +86,7 @@ func (t *tailEstimator) setQuery(book *Codebook, v *splitVector, errorMargin, co
 	usualNorm, excessNorm := math.Sqrt(usualSquaredNorm), math.Sqrt(v.tailSquaredNorm-usualSquaredNorm)
 	t.parallelWeight = scale * math.Sqrt(v.tailSquaredNorm)
 	t.bound = tailBound{
-		weight:       float32(scale * (float64(float64(book.MaxCosine)*usualNorm) + float64(maxUnrelatedCosine*excessNorm))),
+		weight:       float32(scale * getAssumptionScale(errorMargin) * (float64(float64(book.MaxCosine)*usualNorm) + float64(maxUnrelatedCosine*excessNorm))),
 		usualNorm:    book.MaxNorm,
 		excessWeight: float32(scale * excessSlope * (1 - float64(book.MaxCosine)) * excessNorm),
 	}
