@@ -17,7 +17,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 7. [queue-delay-limit](queue-delay-limit.md): One rule for refusing inserts, and the clients' window.
 8. [conditional-writes](conditional-writes.md): Optimistic updates and conditions.
 9. [index-engine](index-engine.md): Codebooks, codes and list assignment.
-10. [index-stopping](index-stopping.md): Stopping a search on its own evidence.
+10. [list-stopping-rule](list-stopping-rule.md): Stopping a search on its own evidence.
 
 ## The log
 
@@ -127,8 +127,11 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [index-engine](index-engine.md) | Codebooks, codes and list assignment | Current |
 | [index-projection](index-projection.md) | Short codes of the principal components | Current |
 | [index-probing](index-probing.md) | Calibrated limits on a search's depth | Superseded by [index-stopping](index-stopping.md) |
-| [index-stopping](index-stopping.md) | Stopping a search on its own evidence | Current |
-| [index-calibration](index-calibration.md) | How much evidence the searches of a collection need | Current |
+| [index-stopping](index-stopping.md) | Stopping a search on its own evidence | Superseded by [list-stopping-rule](list-stopping-rule.md) |
+| [index-calibration](index-calibration.md) | How much evidence the searches of a collection need | Superseded by [list-stopping-rule](list-stopping-rule.md) |
+| [list-stopping-rule](list-stopping-rule.md) | How many lists a search scans, and a cheaper calibration that includes the queries of users | Current |
+| [rescoring-by-bounds](rescoring-by-bounds.md) | How many vectors a search reads, also for texts among images | Current |
+| [recall-metering-in-batches](recall-metering-in-batches.md) | Measuring recall without evicting the page cache | Current |
 | [recall-feedback](recall-feedback.md) | Raising the effort after a measured miss, calibrating before a scale-out, and training after a misfit | Current |
 | [index-filters](index-filters.md) | Attribute signatures in the lists | Superseded by [filter-planner](filter-planner.md) |
 | [index-speed](index-speed.md) | The profile and roofline of one search | Current |

@@ -1,6 +1,6 @@
 # Calibrating the stopping rule
 
-The code now calls the difficulty a *threshold offset*, and the evidence a *stopping score*. [Feedback](recall-feedback.md) corrects what the calibration misjudges.
+A [cheaper calibration](list-stopping-rule.md#calibration) has replaced this one. The code calls the difficulty a *threshold offset*, and the evidence a *stopping score*. [Feedback](recall-feedback.md) corrects what the calibration misjudges.
 
 ## Problem
 

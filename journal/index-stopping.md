@@ -1,5 +1,7 @@
 # When a search of the index stops
 
+These rules have been replaced: see [list-stopping-rule](list-stopping-rule.md) and [rescoring-by-bounds](rescoring-by-bounds.md).
+
 ## Problem
 
 The rules of [index-probing.md](index-probing.md) met the target on the queries that they were calibrated on, and missed it by far on others: 0.45-0.77 with a filter
