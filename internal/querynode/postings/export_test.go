@@ -22,3 +22,5 @@ func (s *Selection) AddPositions(slot Slot, positions []uint64) {
 		s.AddRows([]Slot{slot}, []termindex.RowID{termindex.NewRowID(0, position)})
 	}
 }
+
+func (l *Lists) Defer(function func()) { l.readers.Defer(function) }

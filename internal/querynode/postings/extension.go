@@ -27,9 +27,12 @@ func (l *Lists) ChangeExtensions(codebook *ivf.Codebook, sharedLayerCount int) *
 
 // FreeLists empties the lists from firstList on, once the running searches have ended. No later search or call of Add may need them.
 func (l *Lists) FreeLists(firstList int) {
+	// Other rewrites of these lists can precede the deferred ones.
+	for index := firstList; index < l.codebook.ListCount(); index++ {
+		l.getList(uint32(index)).isReplaced.Store(true)
+	}
 	l.readers.Defer(func() {
-		// Rows of the lists that replace these may have the same words in the locator.
-		plan := rewritePlan{findRemovedRows: func(_ *list, rows []storedRow) []storedRow { return rows }, keepsLocations: true}
+		plan := rewritePlan{findRemovedRows: func(_ *list, rows []storedRow) []storedRow { return rows }}
 		var rewrites []listRewrite
 		for index := firstList; index < l.codebook.ListCount(); index++ {
 			rewrites = append(rewrites, l.rewriteList(l.getList(uint32(index)), plan))

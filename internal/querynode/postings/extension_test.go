@@ -71,6 +71,36 @@ func (m *model) listUnsettledRows() (rows []postings.ListedRow) {
 	return rows
 }
 
+func TestSettlingLocatesNoRowInAListThatIsAboutToBeFreed(t *testing.T) {
+	m := newModel(t, 1)
+	for step := range 12 {
+		m.writeRows(step % modelShardCount)
+	}
+	moveUnsettledRows := func() {
+		require.NoError(t, m.lists.RemoveRows(t.Context(), m.moveRows(m.listUnsettledRows(), false), parallel.Workers{}))
+	}
+	m.changeExtensions(1, true)
+	moveUnsettledRows()
+
+	// The last reader of the replaced lists is preempted before it frees them.
+	searchEpoch, preempted, resumed := m.lists.BeginSearch(), make(chan struct{}), make(chan struct{})
+	m.lists.Defer(func() {
+		close(preempted)
+		<-resumed
+	})
+	m.changeExtensions(1, true)
+	var reader sync.WaitGroup
+	reader.Go(searchEpoch.EndRead)
+	<-preempted
+	moveUnsettledRows()
+	require.NoError(t, m.lists.FinishSettling(t.Context(), parallel.Workers{}))
+	close(resumed)
+	reader.Wait()
+	for range 5 {
+		m.checkSearches()
+	}
+}
+
 func TestSearchesMatchTheModelWhileExtensionsChange(t *testing.T) {
 	for _, seed := range []uint64{1, 5, projectedSeed, projectedSeed + 2, 2*projectedSeed + 1} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

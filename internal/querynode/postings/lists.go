@@ -55,6 +55,8 @@ type Row struct {
 
 // list is one inverted list. Readers take no lock: they load the state, then its entry count.
 type list struct {
+	// isReplaced is set once the index of the list names another in the locator.
+	isReplaced atomic.Bool
 	// settlingID is that of the storage when the list last received a duplicate.
 	settlingID atomic.Uint64
 	// mutex serializes the writers. rewriteMutex is held from the snapshot of a rewrite until it has replaced the state.

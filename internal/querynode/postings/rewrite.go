@@ -79,8 +79,8 @@ type rewritePlan struct {
 	findRemovedRows func(target *list, rows []storedRow) []storedRow
 	// views provide the vectors of new representatives. Without one, a group that loses its representative becomes an orphan.
 	views Views
-	// resetsLocations points the locator at every remaining row of the list. keepsLocations leaves the locator unchanged.
-	resetsLocations, keepsLocations bool
+	// resetsLocations points the locator at every remaining row of the list.
+	resetsLocations bool
 }
 
 // listRewrite builds a list's next state.
@@ -223,7 +223,7 @@ func (r *listRewrite) writeEntry(named reference, entry *ivf.ListEntry, radius i
 
 // moveRow changes the locator's word for a row that it has at previous. An unsettled row may have a newer entry elsewhere.
 func (r *listRewrite) moveRow(row reference, isSecond bool, previous, next locatorWord) {
-	if !r.keepsLocations {
+	if !r.target.isReplaced.Load() {
 		r.lists.locator.replaceWord(row, isSecond, previous, next, r.resetsLocations && next != noWord)
 	}
 }
