@@ -1,0 +1,23 @@
+# Too many searches miss their neighbors among large shoots
+
+**Found by** an independent test (model-run) on generated rows that are all in shoots of 1 to 2,048 near-duplicates, or in video clips. 140,000 rows then have only about 450 distinct centers.
+
+**Symptom.** The mean recall is above 0.95, but more than 1% of the searches find under half of their neighbors, because all ten are in one shoot that is missed as a whole.
+
+| Rows | Query | Below 0.5 | Release 362a797c |
+|---|---|---|---|
+| Shoots, 64 dimensions, `cosine` | Near a stored row | 0.1-0.3% of 1,000 | 0.3-0.4% |
+| The same | Of a new shoot | 1.5-2.1% of 1,000, and 2-4% of 300 | 3.2-3.9% |
+| The same | With a filter that excludes its own shoot | 2.0-2.3% of 300 | Not run |
+| Shoots of unequal norms, 64 dimensions, `l2` | Of a new shoot | 2.3-3.7% of 300 | Not run |
+| Clips, 8 dimensions, `dot` | Near a stored row | 0.3-2.3% of 300 | 2.9%, with remoter queries |
+
+Each range is one cluster before and after deletes. In the same test, clips of 64 dimensions stayed below 1%, and so did every cell of `bench recall` on text embeddings.
+
+**Cause.** The scan stops too early: a `target_recall` of 0.999 found the nearest row of all 40 such searches that were repeated. The calibration on stored rows ends at its lowest offset, -1.25.
+In the test's data set, that gives 2.9% of 1,000 searches from 75 lists. An offset of 0 gives 1.1% from 123 lists, and one of 1 gives 0.7% from 258.
+
+Why the calibration misjudges these rows is not known. A wide shoot fills all of a row's first 12 lists, so 53% of the rows held out almost none of their near-duplicates.
+But a minimum radius of 0.12 for that did not raise the offset. The 1,024 rows also come from few shoots, and may be too few independent queries to show a rate of 2%.
+
+`TestFewQueriesMissTheirNeighborsAmongLargeShoots` is expected to fail.
