@@ -108,3 +108,10 @@ The pass asks the kernel which pages of keys and attributes are missing, request
 | Uncached, with prefetching | 1.0-1.2 µs | 2.2-3.8 µs | 7-8 MiB |
 
 The target of 0.3 µs uncached is missed: about half of the CPU time is the kernel's reading and eviction. Eight callers that repeated cached passes on four cores did not raise the p99 of selective searches (0.37-0.74 ms alone, 0.33-0.65 beside them).
+
+## Two omissions that a stricter test found
+
+The concurrency test of the lists asked for at most 100 of its 111 matches. Once it asked for all, it failed rarely. The search for the cause found two races, and each now has a deterministic test:
+
+- The settling could rewrite a replaced list before its last reader had freed it, and so point the locator at that list.
+- A search marked the ID of a stale second entry as resolved. If a row then formed a group with that free ID, the search skipped it. This needed no filter.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -99,6 +100,45 @@ func TestSettlingLocatesNoRowInAListThatIsAboutToBeFreed(t *testing.T) {
 	for range 5 {
 		m.checkSearches()
 	}
+}
+
+func TestGroupThatFormsDuringASearchIsNotHiddenByAStaleEntryWithItsID(t *testing.T) {
+	const vectorCount = 400
+	m := newModel(t, 2)
+	s := &m.shards[0]
+	var rows, singleRows []record.Row
+	for index := range 2 * vectorCount {
+		values := make([]float32, m.space.Dimension)
+		m.generator.FillRow(values, uint64(index))
+		for range 1 + 2*(index%2) {
+			rows = append(rows, record.Row{Key: fmt.Append(nil, len(rows)), Vector: vector.AsBytes(values)})
+			m.addEntry(m.lists, s.slot, uint64(len(rows)), rows[len(rows)-1])
+		}
+		if index%2 == 0 {
+			singleRows = append(singleRows, rows[len(rows)-1])
+		}
+	}
+	s.log.Append(rows...)
+	require.NoError(t, s.replica.Apply(1, s.log.GetRecordAfter(0)))
+	// The groups that move leave their second entries behind, and their IDs become free.
+	m.changeExtensions(1, true)
+	require.NoError(t, m.lists.RemoveRows(t.Context(), m.moveRows(m.listUnsettledRows(), false), parallel.Workers{}))
+
+	views, slots := m.acquireViews()
+	defer replica.ReleaseAll(views)
+	defer m.lists.BeginSearch().EndRead()
+	query, position := postings.Query{Vector: m.drawVector(), TopK: len(rows), TargetRecall: 0.9, MaxCandidateCount: 1 << 30}, uint64(len(rows))
+	query.Accept = func(replica.StoredRow) bool {
+		if len(singleRows) > 0 && m.random.IntN(2) == 0 {
+			position++
+			m.addEntry(m.lists, s.slot, position, singleRows[0])
+			singleRows = singleRows[1:]
+		}
+		return true
+	}
+	result, err := m.lists.NewSearcher(m.space.ComputeDistances).Search(t.Context(), slots, &query)
+	require.NoError(t, err)
+	require.Equal(t, len(rows), len(result.Hits))
 }
 
 func TestSearchesMatchTheModelWhileExtensionsChange(t *testing.T) {

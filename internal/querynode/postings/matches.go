@@ -149,9 +149,8 @@ func (f *matchFinder) resolveCandidates(ctx context.Context, candidates []candid
 		added := match{refinedRow: f.refiner.rows[row.getIndex()], estimate: row.getEstimate()}
 		switch f.refiner.estimates[row.getIndex()] = noEstimate; {
 		case added.reference.isGroup():
-			if added.id = added.reference.getGroupID(); f.resolvedRows.addReference(newGroupReference(added.id, false)) && !f.query.holdsOut(added.estimate) {
-				pending = append(pending, added)
-			}
+			added.id = added.reference.getGroupID()
+			pending = append(pending, added)
 		case !f.query.holdsOut(added.estimate):
 			f.newMatches = append(f.newMatches, added)
 		}
@@ -165,6 +164,10 @@ func (f *matchFinder) resolveCandidates(ctx context.Context, candidates []candid
 	for index := range pending {
 		f.prefetchSink += byte(len(pending[index].table.getMembers()))
 	}
+	// A stale second entry can have a free ID. That must stay unresolved, because a row of the views may yet form a group with it.
+	pending = slices.DeleteFunc(pending, func(group match) bool {
+		return group.table == nil || !f.resolvedRows.addReference(newGroupReference(group.id, false)) || f.query.holdsOut(group.estimate)
+	})
 	// Each round tries the next member of the groups whose previous one was dead or failed the filter.
 	for f.unresolvedGroups = pending; ; start = len(f.newMatches) {
 		pending = slices.DeleteFunc(pending, func(group match) bool { return !f.appendNextMember(group) })
