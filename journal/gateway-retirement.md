@@ -17,7 +17,7 @@ All were compared on paper.
 | A list of revoked process IDs | Grows without limit |
 | **Log nodes admit only process IDs that the catalog has** | Chosen. An append states the ID and the revision of a catalog that has it, so a log node with an older catalog admits a new gateway, and a deleted record needs no tombstone |
 
-The coordinator marks the record of a drained or replaced gateway without a lease as retired, which also ends the alias leases. It deletes the record 2 s after the log nodes have reported that revision.
+The coordinator marks the record of a drained or replaced gateway without a lease as retired, which also ends the alias leases. It deletes the record 6 s after the log nodes have reported that revision, when the gateway's [process lease](bugs/retired-gateway-stale-read.md) has expired.
 
 Five first guesses were wrong, and were found by reasoning:
 
@@ -31,6 +31,5 @@ Five first guesses were wrong, and were found by reasoning:
 
 - While a log node with replicas is down, the record stays. A recovery follows the loss of log nodes, so `--stopped` remains for a gateway that was lost together with them, and for gateways of 362a797c, which send no ID.
 - A gateway that was neither replaced nor drained is never retired.
-- Reads carry no ID. A retired gateway that is still cut off can read a collection that a restore has replaced, which is empty, from query and log nodes that have not yet seen the tombstone.
 
-The tests are in `test/gateway_retirement_test.go`. An append request grows by about 15 bytes.
+The tests are in `test/gateway_retirement_test.go` and `test/retired_gateway_faults_test.go`. An append request grows by about 15 bytes.

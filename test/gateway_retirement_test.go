@@ -97,7 +97,7 @@ func TestDrainedGatewayIsDeletedOnlyOnceEveryLogNodeRefusesIt(t *testing.T) {
 	cluster.PartitionNodes("log-2", "meta")
 	drainWithoutLease(t, cluster, "gateway-1")
 	harness.WaitUntil(t, "gateway-1 is retired", func() bool { return catalog.GetState().Nodes["gateway-1"].GetIsRetired() })
-	time.Sleep(2 * metastore.AliasLeaseDuration)
+	time.Sleep(metastore.ProcessLeaseDuration + metastore.AliasLeaseDuration)
 	require.NotNil(t, catalog.GetState().Nodes["gateway-1"], "log-2 still admits the gateway")
 
 	cluster.ClearFaults()

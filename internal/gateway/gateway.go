@@ -118,7 +118,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 			return searchStreams.WrapConnection(nodeName, connection), err
 		},
 	}
-	cluster.Collections.IsRetired = runtime.Catalog.IsGatewayRetired
+	cluster.Collections.ProcessLease = backend.NewProcessLease(runtime.Catalog, log.GetConnection)
 	reader := fanout.NewReader(cluster, goroutinepool.New(ctx), time.Now().Add(fanout.MaxStaleness))
 	api := service.New(cluster, reader, runtime.Metrics, int64(maxInFlightBytes))
 	api.EnableSlowCallLog(config.SlowCallThreshold)
@@ -134,6 +134,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	go cluster.RecallMeter.Run(ctx, api.RecallSearcher)
 	go cluster.Collections.RenewAliasLease(ctx)
+	go cluster.Collections.ProcessLease.RunRenewals(ctx)
 	go runtime.Catalog.WithdrawAliasAnnouncements(ctx)
 	go monitorIsolation(ctx, cluster, servers.health)
 	runtime.Logger.Info("serving the public API", "grpc_address", grpcListener.Addr(), "http_address", httpListener.Addr())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -20,6 +21,9 @@ import (
 //  1. Gateway A is cut off from the meta nodes. Another process takes its name, and A's record is deleted.
 //  2. A restore finds a collection empty, after every registered gateway has confirmed its fence.
 //  3. A acknowledges an insert into that collection, which the restore then replaces.
+
+// ProcessLeaseDuration is how long a gateway serves from its catalog after it has begun a check that found it not retired.
+const ProcessLeaseDuration = 6 * time.Second
 
 // AdmitsGateway reports whether a log node may acknowledge the appends of a gateway that has sent a result of
 // Catalog.GetGatewayProcess. Without a processID, the gateway is of an earlier release and is never retired.

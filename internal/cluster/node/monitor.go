@@ -47,6 +47,9 @@ func readAnonymousMemory() uint64 {
 }
 
 // GetAliasesRevision implements nodepb.MonitorServer.
-func (s *monitorService) GetAliasesRevision(context.Context, *nodepb.GetAliasesRevisionRequest) (*nodepb.GetAliasesRevisionResponse, error) {
-	return &nodepb.GetAliasesRevisionResponse{Revision: s.runtime.Catalog.GetState().AliasesRevision}, nil
+func (s *monitorService) GetAliasesRevision(_ context.Context, request *nodepb.GetAliasesRevisionRequest) (*nodepb.GetAliasesRevisionResponse, error) {
+	state := s.runtime.Catalog.GetState()
+	return &nodepb.GetAliasesRevisionResponse{
+		Revision: state.AliasesRevision, IsGatewayRetired: !state.AdmitsGateway(request.GatewayProcessId, request.GatewayRevision),
+	}, nil
 }

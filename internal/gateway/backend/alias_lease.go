@@ -37,10 +37,14 @@ func NewAliasesRevisionReader(connect func(nodeName string) (grpc.ClientConnInte
 	}
 }
 
-// hasAliasLease also compares the wall clock, because the monotonic one may not count the suspension of a machine.
+// isLeaseValid also compares the wall clock, because the monotonic one may not count the suspension of a machine.
+func isLeaseValid(start *time.Time, duration time.Duration) bool {
+	now := time.Now()
+	return start != nil && max(now.Sub(*start), now.Round(0).Sub(*start)) < duration
+}
+
 func (c *CollectionCache) hasAliasLease() bool {
-	start, now := c.aliasLeaseStart.Load(), time.Now()
-	return start != nil && max(now.Sub(*start), now.Round(0).Sub(*start)) < aliasLeaseDuration
+	return isLeaseValid(c.aliasLeaseStart.Load(), aliasLeaseDuration)
 }
 
 // RenewAliasLease renews the lease while the catalog has aliases, until ctx ends.
@@ -55,8 +59,9 @@ func (c *CollectionCache) RenewAliasLease(ctx context.Context) {
 	}
 }
 
-// isRevisionCached reports whether the result of readAliasesRevision shows no change that the cached catalog lacks.
-func (c *CollectionCache) isRevisionCached(revision int64, err error) bool {
+// isRevisionCached reports whether the named node knows of no change that the cached catalog lacks.
+func (c *CollectionCache) isRevisionCached(ctx context.Context, nodeName string) bool {
+	revision, err := c.readAliasesRevision(ctx, nodeName)
 	return err == nil && revision <= c.catalog.GetState().Revision
 }
 
@@ -65,7 +70,7 @@ func (c *CollectionCache) confirmWithLogNodes(ctx context.Context) bool {
 	// The coordinator deletes the record of a drained node without a lease once every gateway has seen that state. A change then no longer asks it.
 	state := c.catalog.GetState()
 	grantors := slices.DeleteFunc(state.ListNodeNames(metapb.RoleLog), func(name string) bool { return state.Draining[name] && !state.LiveNodes[name] })
-	return c.pollNodes(ctx, grantors, c.isRevisionCached, func(accepted map[string]bool) bool { return len(accepted) >= metastore.AliasGrantorCount })
+	return pollNodes(ctx, grantors, c.isRevisionCached, func(accepted map[string]bool) bool { return len(accepted) >= metastore.AliasGrantorCount })
 }
 
 func (c *CollectionCache) confirmWithMetaNodes(ctx context.Context) bool {
@@ -77,10 +82,13 @@ func (c *CollectionCache) confirmWithMetaNodes(ctx context.Context) bool {
 
 // WaitForAliasLeases returns once no gateway can resolve an alias from a catalog that lacks the change at aliasesRevision.
 func (c *CollectionCache) WaitForAliasLeases(ctx context.Context, aliasesRevision int64) error {
-	deniesLease := func(revision int64, err error) bool { return err == nil && revision >= aliasesRevision }
+	deniesLease := func(ctx context.Context, nodeName string) bool {
+		revision, err := c.readAliasesRevision(ctx, nodeName)
+		return err == nil && revision >= aliasesRevision
+	}
 	for {
 		state := c.catalog.GetState()
-		if c.pollNodes(ctx, state.ListNodeNames(metapb.RoleLog), deniesLease, func(accepted map[string]bool) bool { return !state.CanGrantAliasLease(accepted) }) {
+		if pollNodes(ctx, state.ListNodeNames(metapb.RoleLog), deniesLease, func(accepted map[string]bool) bool { return !state.CanGrantAliasLease(accepted) }) {
 			return wait.Sleep(ctx, aliasLeaseDuration)
 		}
 		if err := wait.Sleep(ctx, aliasRenewalInterval); err != nil {
@@ -89,8 +97,8 @@ func (c *CollectionCache) WaitForAliasLeases(ctx context.Context, aliasesRevisio
 	}
 }
 
-// pollNodes reports whether the nodes whose answers satisfy isAccepted satisfy isEnough. It returns as soon as that is decided.
-func (c *CollectionCache) pollNodes(ctx context.Context, names []string, isAccepted func(revision int64, err error) bool, isEnough func(accepted map[string]bool) bool) bool {
+// pollNodes reports whether the nodes that satisfy isAccepted satisfy isEnough. It returns as soon as that is decided.
+func pollNodes(ctx context.Context, names []string, isAccepted func(ctx context.Context, nodeName string) bool, isEnough func(accepted map[string]bool) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, aliasLeaseDuration/2)
 	defer cancel()
 	type answer struct {
@@ -100,7 +108,7 @@ func (c *CollectionCache) pollNodes(ctx context.Context, names []string, isAccep
 	answers, accepted, unrefused := make(chan answer, len(names)), map[string]bool{}, map[string]bool{}
 	for _, name := range names {
 		unrefused[name] = true
-		go func() { answers <- answer{name, isAccepted(c.readAliasesRevision(ctx, name))} }()
+		go func() { answers <- answer{name, isAccepted(ctx, name)} }()
 	}
 	for !isEnough(accepted) && isEnough(unrefused) {
 		if next := <-answers; next.isAccepted {

@@ -81,8 +81,8 @@ type CollectionCache struct {
 	// aliasLeaseStart is nil before the first lease.
 	aliasLeaseStart     atomic.Pointer[time.Time]
 	readAliasesRevision ReadAliasesRevision
-	// IsRetired is nil, or metastore.Catalog.IsGatewayRetired.
-	IsRetired func() bool
+	// ProcessLease is nil in a gateway that is never retired.
+	ProcessLease *ProcessLease
 }
 
 // NewCollectionCache returns an empty cache of the collections in catalog.
@@ -90,16 +90,14 @@ func NewCollectionCache(catalog Catalog, readAliasesRevision ReadAliasesRevision
 	return &CollectionCache{catalog: catalog, readAliasesRevision: readAliasesRevision}
 }
 
-// FindCached returns nil if the local catalog does not have name, if that is an alias whose target may be outdated, or if the gateway is retired.
+// FindCached returns nil if the local catalog does not have name, if that is an alias whose target may be outdated, or if the gateway may be retired.
 func (c *CollectionCache) FindCached(name string) *Collection {
 	// The check follows the lookup, which therefore has used no state after a retirement.
-	if cached := c.findInCatalog(name); !c.isRetired() {
+	if cached := c.findInCatalog(name); c.ProcessLease == nil || c.ProcessLease.isValid() {
 		return cached
 	}
 	return nil
 }
-
-func (c *CollectionCache) isRetired() bool { return c.IsRetired != nil && c.IsRetired() }
 
 func (c *CollectionCache) findInCatalog(name string) *Collection {
 	if schema := c.catalog.GetState().CollectionsByName[name]; schema != nil {
@@ -178,7 +176,7 @@ func (c *CollectionCache) SyncCatalog(ctx context.Context) (*metastore.CatalogSt
 	if err != nil {
 		return nil, apierror.New(codes.Unavailable, "the meta nodes are unavailable: %v", err)
 	}
-	if c.isRetired() {
+	if c.ProcessLease != nil && c.ProcessLease.catalog.IsGatewayRetired() {
 		return nil, apierror.New(codes.Unavailable, "this gateway was replaced or drained while it had no lease, and has not registered again; use another gateway")
 	}
 	return state, nil

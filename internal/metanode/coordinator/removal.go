@@ -102,7 +102,7 @@ func (c *coordinator) deleteAbsentGateway(ctx context.Context, state *metastore.
 		}
 		progress.confirmationTime = time.Now()
 	}
-	if time.Since(progress.confirmationTime) < metastore.AliasLeaseDuration {
+	if time.Since(progress.confirmationTime) < max(metastore.AliasLeaseDuration, metastore.ProcessLeaseDuration) {
 		return nil
 	}
 	return c.runtime.Meta.DeleteNode(ctx, state, name)

@@ -112,9 +112,12 @@ func (x *GetGenerationResponse) GetGeneration() int64 {
 }
 
 type GetAliasesRevisionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in AppendRequest, or zero.
+	GatewayProcessId uint64 `protobuf:"fixed64,1,opt,name=gateway_process_id,json=gatewayProcessId,proto3" json:"gateway_process_id,omitempty"`
+	GatewayRevision  int64  `protobuf:"varint,2,opt,name=gateway_revision,json=gatewayRevision,proto3" json:"gateway_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetAliasesRevisionRequest) Reset() {
@@ -147,12 +150,28 @@ func (*GetAliasesRevisionRequest) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *GetAliasesRevisionRequest) GetGatewayProcessId() uint64 {
+	if x != nil {
+		return x.GatewayProcessId
+	}
+	return 0
+}
+
+func (x *GetAliasesRevisionRequest) GetGatewayRevision() int64 {
+	if x != nil {
+		return x.GatewayRevision
+	}
+	return 0
+}
+
 type GetAliasesRevisionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The revision of the last change of the aliases that the node knows.
-	Revision      int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The node would refuse an append with the request's gateway_process_id.
+	IsGatewayRetired bool `protobuf:"varint,2,opt,name=is_gateway_retired,json=isGatewayRetired,proto3" json:"is_gateway_retired,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetAliasesRevisionResponse) Reset() {
@@ -190,6 +209,13 @@ func (x *GetAliasesRevisionResponse) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *GetAliasesRevisionResponse) GetIsGatewayRetired() bool {
+	if x != nil {
+		return x.IsGatewayRetired
+	}
+	return false
 }
 
 type GetMetricsRequest struct {
@@ -917,10 +943,13 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x15GetGenerationResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x03R\n" +
-	"generation\"\x1b\n" +
-	"\x19GetAliasesRevisionRequest\"8\n" +
+	"generation\"t\n" +
+	"\x19GetAliasesRevisionRequest\x12,\n" +
+	"\x12gateway_process_id\x18\x01 \x01(\x06R\x10gatewayProcessId\x12)\n" +
+	"\x10gateway_revision\x18\x02 \x01(\x03R\x0fgatewayRevision\"f\n" +
 	"\x1aGetAliasesRevisionResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\"6\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12,\n" +
+	"\x12is_gateway_retired\x18\x02 \x01(\bR\x10isGatewayRetired\"6\n" +
 	"\x11GetMetricsRequest\x12!\n" +
 	"\ffamily_names\x18\x01 \x03(\tR\vfamilyNames\"f\n" +
 	"\x12GetMetricsResponse\x12\x1a\n" +

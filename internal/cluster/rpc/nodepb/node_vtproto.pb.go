@@ -60,6 +60,8 @@ func (m *GetAliasesRevisionRequest) CloneVT() *GetAliasesRevisionRequest {
 		return (*GetAliasesRevisionRequest)(nil)
 	}
 	r := new(GetAliasesRevisionRequest)
+	r.GatewayProcessId = m.GatewayProcessId
+	r.GatewayRevision = m.GatewayRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -77,6 +79,7 @@ func (m *GetAliasesRevisionResponse) CloneVT() *GetAliasesRevisionResponse {
 	}
 	r := new(GetAliasesRevisionResponse)
 	r.Revision = m.Revision
+	r.IsGatewayRetired = m.IsGatewayRetired
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -397,6 +400,12 @@ func (this *GetAliasesRevisionRequest) EqualVT(that *GetAliasesRevisionRequest) 
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.GatewayProcessId != that.GatewayProcessId {
+		return false
+	}
+	if this.GatewayRevision != that.GatewayRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -414,6 +423,9 @@ func (this *GetAliasesRevisionResponse) EqualVT(that *GetAliasesRevisionResponse
 		return false
 	}
 	if this.Revision != that.Revision {
+		return false
+	}
+	if this.IsGatewayRetired != that.IsGatewayRetired {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -916,6 +928,17 @@ func (m *GetAliasesRevisionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GatewayRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayRevision))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.GatewayProcessId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GatewayProcessId))
+		i--
+		dAtA[i] = 0x9
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -948,6 +971,16 @@ func (m *GetAliasesRevisionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsGatewayRetired {
+		i--
+		if m.IsGatewayRetired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
@@ -1662,6 +1695,12 @@ func (m *GetAliasesRevisionRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.GatewayProcessId != 0 {
+		n += 9
+	}
+	if m.GatewayRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1674,6 +1713,9 @@ func (m *GetAliasesRevisionResponse) SizeVT() (n int) {
 	_ = l
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
+	if m.IsGatewayRetired {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2109,6 +2151,35 @@ func (m *GetAliasesRevisionRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetAliasesRevisionRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayProcessId", wireType)
+			}
+			m.GatewayProcessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GatewayProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayRevision", wireType)
+			}
+			m.GatewayRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2179,6 +2250,26 @@ func (m *GetAliasesRevisionResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGatewayRetired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGatewayRetired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3887,6 +3978,35 @@ func (m *GetAliasesRevisionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: GetAliasesRevisionRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayProcessId", wireType)
+			}
+			m.GatewayProcessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GatewayProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayRevision", wireType)
+			}
+			m.GatewayRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3957,6 +4077,26 @@ func (m *GetAliasesRevisionResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGatewayRetired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGatewayRetired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
