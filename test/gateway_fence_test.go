@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"fmt"
 	"os/exec"
 	"slices"
 	"testing"
@@ -63,12 +62,13 @@ func TestAliasSwitchWaitsForDrainedNodesThatMayStillRun(t *testing.T) {
 
 func TestDropKeepsTheNameWhileADrainedGatewayMayStillRun(t *testing.T) {
 	t.Parallel()
-	for _, isRecordDeleted := range []bool{false, true} {
-		t.Run(fmt.Sprint(isRecordDeleted), func(t *testing.T) { checkDropKeepsTheName(t, isRecordDeleted) })
+	// A retirement keeps the name by itself, so only the first state depends on the gateway's missing confirmation.
+	for _, recordState := range []string{"not drained", "drained", "deleted"} {
+		t.Run(recordState, func(t *testing.T) { checkDropKeepsTheName(t, recordState) })
 	}
 }
 
-func checkDropKeepsTheName(t *testing.T, isRecordDeleted bool) {
+func checkDropKeepsTheName(t *testing.T, recordState string) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
 	operator := cluster.NewClient(client.Config{Addresses: []string{cluster.SelectNodes("gateway-0")[0].GRPCAddress}})
@@ -76,8 +76,10 @@ func checkDropKeepsTheName(t *testing.T, isRecordDeleted bool) {
 	cluster.PartitionNodes("gateway-1", "meta")
 	// Without a flush node, nothing closes the logs of the dropped collection.
 	cluster.KillNodes("flush")
-	drainWithoutLease(t, cluster, "gateway-1")
-	if isRecordDeleted {
+	if recordState != "not drained" {
+		drainWithoutLease(t, cluster, "gateway-1")
+	}
+	if recordState == "deleted" {
 		_, catalog := cluster.OpenMetadata()
 		waitForGatewayCount(t, catalog, 1)
 	}
