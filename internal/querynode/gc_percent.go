@@ -8,7 +8,9 @@ import (
 )
 
 const (
-	maxGCPercent = 50
+	// The heap grows by memoryBudget.garbageBytes between collections, within these limits. A collection stops every search and the
+	// application of records for milliseconds on a saturated machine, so collections must be rare (journal/marketplace-saturation.md).
+	minGarbageBytes, maxGarbageBytes = 128 << 20, 512 << 20
 	// gcPercentStep is also the minimum. Each change stops the world, so changes must be rare.
 	gcPercentStep = 10
 	// baseHeapBytes approximates the heap of a busy node without its key indexes.
@@ -18,15 +20,15 @@ const (
 
 // computeGCPercent keeps the garbage collector's headroom from growing with the key indexes. They produce almost no
 // garbage and hold no pointers, so headroom in proportion to them would save no collection work.
-func computeGCPercent(keyIndexBytes int64) int {
-	percent := int(maxGCPercent * baseHeapBytes / (baseHeapBytes + keyIndexBytes))
+func computeGCPercent(garbageBytes, keyIndexBytes int64) int {
+	percent := int(100 * min(max(garbageBytes, minGarbageBytes), maxGarbageBytes) / (baseHeapBytes + keyIndexBytes))
 	return max(percent+gcPercentStep-1, gcPercentStep) / gcPercentStep * gcPercentStep
 }
 
 // followKeyIndexSize calls setGCPercent at once and after each change of the result of computeGCPercent, until ctx ends.
 func (b *memoryBudget) followKeyIndexSize(ctx context.Context, setGCPercent func(int)) {
 	for previous := 0; ctx.Err() == nil; wait.Sleep(ctx, gcPercentInterval) {
-		if percent := computeGCPercent(b.keyIndexBytes.Load()); percent != previous {
+		if percent := computeGCPercent(b.garbageBytes, b.keyIndexBytes.Load()); percent != previous {
 			setGCPercent(percent)
 			previous = percent
 		}

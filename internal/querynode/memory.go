@@ -57,6 +57,8 @@ type memoryBudget struct {
 	responseLimit int64
 	// heapLimit is the garbage collector's limit, which does not count mapped chunks.
 	heapLimit int64
+	// garbageBytes is the part of heapLimit that is reserved for garbage.
+	garbageBytes int64
 }
 
 func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
@@ -69,8 +71,8 @@ func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	// The reserve covers the allocator's free list, and the heap's overshoot while a collection runs.
 	reserve := min(memoryLimit/8, maxReserveBytes)
 	b.heapLimit, b.allocator.maxFreeBytes = memoryLimit-b.growingLimit-b.retainedLimit-reserve, int(reserve/2)
-	garbageBytes := memoryLimit / 32
-	b.unreservedBytes = b.heapLimit - baseHeapBytes - garbageBytes - b.termLimit - b.segmentLimit - b.responseLimit
+	b.garbageBytes = memoryLimit / 32
+	b.unreservedBytes = b.heapLimit - baseHeapBytes - b.garbageBytes - b.termLimit - b.segmentLimit - b.responseLimit
 	return b
 }
 
