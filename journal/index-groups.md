@@ -45,6 +45,9 @@ These ran alternately, three times, each with its calibration. The previous engi
 
 The aim was 0.15-0.2. The rest is in the calibration's margin: with a threshold 0.7 lower, held-out queries took 495 µs at a recall of 0.970, and 0.3% were poor.
 
+**In a cluster**, with 600,000 rows, half of the searches filtered, 2,000 rows/s and 400 searches/s, the query nodes took 1.15 and 1.04 cores instead of 362a797c's 1.27 and 1.49. For top 60 they took 1.37 and 1.35 instead of
+1.91 and 2.01. That includes the term index and the other changes of the release. At that size the lists are only 30% of the profile, and applying and sealing 256 shards are most of the rest.
+
 **Costs.** Adding a row takes 3.2 µs instead of 0.8, and its code 0.5 µs on average. Among 505,000 plain texts, 4% of the rows form groups. Adding then takes 1.7 µs instead of 0.7,
 a search reads the same entries, and the recall falls by 0.003. A row outside any group takes 5 bytes more than before: 1 for its radius, and 4 in the locator that filters use.
 

@@ -62,7 +62,7 @@ func TestNewTopicIsAbsorbedWithoutRetraining(t *testing.T) {
 	}
 	verifySearches()
 
-	// Lists that are built from index files give the same results as copied ones.
+	// Lists that are built from index files give nearly the same results as copied ones.
 	searchTopic := func() (results [][]client.Hit) {
 		for index := range uint64(50) {
 			results = append(results, c.runSearch(client.Query{Vector: buildVector(topic.FillQuery, index), TopK: 10}).Hits)
@@ -77,7 +77,7 @@ func TestNewTopicIsAbsorbedWithoutRetraining(t *testing.T) {
 	c.cluster.RestartNodes("query")
 	c.waitForExtension(nil, nodeCount, rowCount)
 	require.Positive(t, c.sumListMetric("loaded_rows_total"))
-	require.Equal(t, expected, searchTopic())
+	requireNearlySameHits(t, expected, searchTopic())
 
 	for _, path := range c.listIndexKeys() {
 		if strings.HasSuffix(path, indexfile.GetCodebookKey(c.id, extension.Id)) {

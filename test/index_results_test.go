@@ -27,7 +27,7 @@ func TestIndexedResultsSurviveSealsCompactionSpillsAndRestarts(t *testing.T) {
 	var expected [][]client.Hit
 	var baseline *metapb.Index
 	comparisonCount := 0
-	requireSameResults := func(stage string) {
+	compareResults := func(stage string, isSameProcess bool) {
 		before, actual := c.getIndex(), [][]client.Hit(nil)
 		for index := range uint64(12) {
 			result := c.runSearch(client.Query{
@@ -37,31 +37,69 @@ func TestIndexedResultsSurviveSealsCompactionSpillsAndRestarts(t *testing.T) {
 			actual = append(actual, result.Hits)
 		}
 		if after := c.getIndex(); hasSameSearchParameters(baseline, after) {
-			require.Equal(t, expected, actual, stage)
-			comparisonCount++
+			// A compaction drops dead rows from the term index, whose counts choose how a filtered search runs.
+			hasCompacted := c.cluster.SumMetric("flush", "veclog_flush_compactions_total") > 0
+			for index := range actual {
+				if isFiltered := index%2 == 1; isSameProcess && (!isFiltered || !hasCompacted) {
+					require.Equal(t, expected[index], actual[index], stage)
+				}
+			}
+			requireNearlySameHits(t, expected, actual)
+			expected, comparisonCount = actual, comparisonCount+1
 		} else if hasSameSearchParameters(before, after) {
 			expected, baseline = actual, after
 		}
 	}
 	c.writeRows(0, rowCount*3/4, func(output []float32, index uint64) { c.generator.FillRow(output, rowCount+index) })
 	c.deleteRows(rowCount/2, rowCount/2+500)
-	requireSameResults("growing")
-	harness.WaitUntil(t, "rows are spilled", func() bool { return c.cluster.SumMetric("query", "veclog_query_spilled_bytes") > 0 })
-	requireSameResults("spilled")
-	c.cluster.RestartNodes("query")
-	requireSameResults("replayed")
+	// A mirror, a restart, a sweep or the first build of terms may change which neighbors are omitted. Spills and seals must not.
+	useFirstNodeAfterSweep := func(stage string) {
+		harness.WaitUntil(t, "both nodes have swept their lists", func() bool {
+			return c.cluster.SumMetric("query", "veclog_query_live_rows") == 2*(rowCount-500) && c.sumListMetric("rows") <= 1.02*2*(rowCount-500)
+		})
+		c.cluster.KillNodes("query-1")
+		harness.WaitUntil(t, "the filter's attribute has its terms", func() bool {
+			const metric = "veclog_query_term_incomplete_lookups_total"
+			previousCount := c.cluster.SumMetric("query-0", metric)
+			c.runSearch(client.Query{Vector: buildVector(c.generator.FillQuery, 0), TopK: 20, Filter: "attributes.group < 500"})
+			return c.cluster.SumMetric("query-0", metric) == previousCount
+		})
+		compareResults(stage, false)
+	}
+	useFirstNodeAfterSweep("growing")
+	harness.WaitUntil(t, "rows are spilled", func() bool { return c.cluster.SumMetric("query-0", "veclog_query_spilled_bytes") > 0 })
+	compareResults("spilled", true)
+	c.cluster.StartNodes("query-1")
+	c.cluster.RestartNodes("query-0")
+	useFirstNodeAfterSweep("replayed")
 	c.Flush()
-	requireSameResults("sealed")
+	compareResults("sealed", true)
 	c.waitForFiles(c.getIndex().Codebook, func(storedCount int) bool { return storedCount == rowCount-500 })
-	requireSameResults("compacted")
+	compareResults("compacted", true)
+	c.cluster.StartNodes("query-1")
 	for _, node := range c.cluster.SelectNodes("query") {
 		c.cluster.KillNodes(node.Name)
-		requireSameResults("without " + node.Name)
+		compareResults("without "+node.Name, false)
 		c.cluster.DeleteNodeData(node.Name)
 		c.cluster.StartNodes(node.Name)
 	}
-	requireSameResults("loaded from index files")
+	compareResults("loaded from index files", false)
 	require.GreaterOrEqual(t, comparisonCount, 4)
+}
+
+// requireNearlySameHits compares the results of lists that have the same rows, but may have grouped them differently.
+func requireNearlySameHits(t *testing.T, expected, actual [][]client.Hit) {
+	t.Helper()
+	hitCount, missingCount := 0, 0
+	for index, hits := range expected {
+		require.Len(t, actual[index], len(hits))
+		for _, hit := range hits {
+			if hitCount++; !slices.ContainsFunc(actual[index], func(other client.Hit) bool { return other.Key == hit.Key && other.Distance == hit.Distance }) {
+				missingCount++
+			}
+		}
+	}
+	require.LessOrEqual(t, missingCount, hitCount/40, "hits that the other lists omit")
 }
 
 func hasSameSearchParameters(left, right *metapb.Index) bool {

@@ -63,7 +63,7 @@ func TestSecondEntriesSurviveExtensionsSweepsAndRestarts(t *testing.T) {
 	c.waitForExtension(nil, nodeCount, rowCount)
 	require.InEpsilon(t, 2*nodeCount*rowCount, c.sumListMetric("entries"), 0.02)
 	require.Positive(t, c.sumListMetric("loaded_rows_total"))
-	require.Equal(t, expected, runSearches())
+	requireNearlySameHits(t, expected, runSearches())
 
 	_, err := runRestore(t, c.cluster, c.cluster.GetObjectStoreURL(), "--collection", c.Name, "--as", "copy")
 	require.NoError(t, err)
