@@ -19,8 +19,10 @@ const (
 // Cursor reads the terms of a file in ascending order.
 type Cursor struct {
 	file *File
-	// input holds the rest of the current block. endSeparator is the lower bound of the next block, or empty in the last.
+	// input holds the rest of the current block, which is copied to blockBuffer. endSeparator is the lower bound of the next block,
+	// or empty in the last.
 	blockIndex   uint32
+	blockBuffer  []byte
 	input        decoder
 	endSeparator []byte
 
@@ -55,7 +57,7 @@ func (f *File) getBlockEntry(blockIndex uint32) (blockOffset, separatorOffset ui
 
 // reset searches the block index without verifying it, because the block that it finds holds verified copies of its own bounds.
 func (c *Cursor) reset(f *File, bound string) {
-	*c = Cursor{file: f, term: c.term[:0], ordinal: 1}
+	*c = Cursor{file: f, blockBuffer: c.blockBuffer, term: c.term[:0], ordinal: 1}
 	if f.footer.BlockCount == 0 {
 		return
 	}
@@ -95,12 +97,10 @@ func (c *Cursor) loadBlock(blockIndex uint32) {
 	if header == nil {
 		return
 	}
-	encoded := c.file.getRange(offset+blockHeaderSize, offset+blockHeaderSize+uint64(binary.LittleEndian.Uint32(header[crc32.Size:])))
-	if len(encoded) == 0 || crc32.Update(blockIndex, checksumTable, encoded) != binary.LittleEndian.Uint32(header) {
-		c.file.MarkCorrupt()
+	mapped := c.file.getRange(offset+blockHeaderSize, offset+blockHeaderSize+uint64(binary.LittleEndian.Uint32(header[crc32.Size:])))
+	if c.input.data = c.file.copyVerified(&c.blockBuffer, mapped, blockIndex, binary.LittleEndian.Uint32(header)); c.input.data == nil {
 		return
 	}
-	c.input.data = encoded
 	c.ordinal, c.earlierPostingCount = uint32(c.input.readInteger()), c.input.readInteger()
 	c.term = append(c.term[:0], c.input.readBytes()...)
 	c.endSeparator = c.input.readBytes()

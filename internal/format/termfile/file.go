@@ -3,6 +3,12 @@
 //
 // The pages of a mapped file can be evicted and read back changed, so every read verifies the bytes that it uses. A read of corrupt
 // bytes returns an arbitrary result and sets File.IsCorrupt, which the caller checks before it uses any result.
+//
+// Invariant: a read copies its bytes from the file once, and then verifies and decodes only that copy. Otherwise:
+//
+//  1. The cursor of a merge verifies a block of the dictionary, and starts to decode it from the mapping.
+//  2. The file is truncated, which zeroes the rest of its last page, or the page is evicted and read back changed.
+//  3. The merge writes the changed terms under valid checksums, and filters miss their rows from then on.
 package termfile
 
 import (
@@ -65,11 +71,12 @@ func Open(data []byte) (*File, error) {
 		return nil, fmt.Errorf("%w: %d bytes are fewer than a footer's %d", ErrCorrupt, len(data), footerSize)
 	}
 	footerOffset := len(data) - footerSize
-	_, _ = binary.Decode(data[footerOffset:], binary.LittleEndian, &f.footer) // The size was checked.
+	encodedFooter := slices.Clone(data[footerOffset:])
+	_, _ = binary.Decode(encodedFooter, binary.LittleEndian, &f.footer) // The size was checked.
 	if f.footer.Magic != magic || f.footer.Version != formatVersion || f.footer.RunsOffset > uint64(footerOffset) {
 		return nil, fmt.Errorf("%w: magic %08x, version %d and runs at offset %d of %d", ErrCorrupt, f.footer.Magic, f.footer.Version, f.footer.RunsOffset, len(data))
 	}
-	tail := slices.Clone(data[f.footer.RunsOffset : len(data)-crc32.Size])
+	tail := slices.Concat(data[f.footer.RunsOffset:footerOffset], encodedFooter[:footerSize-crc32.Size])
 	if actual := crc32.Checksum(tail, checksumTable); actual != f.footer.TailChecksum {
 		return nil, fmt.Errorf("%w: the runs and footer have checksum %08x, expected %08x", ErrCorrupt, actual, f.footer.TailChecksum)
 	}
@@ -137,6 +144,23 @@ func (f *File) getRange(start, end uint64) []byte {
 		return nil
 	}
 	return f.data[start:end]
+}
+
+// copyVerified returns a copy of mapped in *buffer, whose capacity extends at least wordSize bytes past it. It returns nil if mapped
+// is empty, or if its CRC from seed is not expectedChecksum.
+func (f *File) copyVerified(buffer *[]byte, mapped []byte, seed, expectedChecksum uint32) []byte {
+	// The size is not verified yet, and a corrupt one must not cause an allocation as large as the file.
+	isTooLarge := len(mapped)+wordSize > cap(*buffer)
+	if len(mapped) == 0 || isTooLarge && crc32.Update(seed, checksumTable, mapped) != expectedChecksum {
+		f.MarkCorrupt()
+		return nil
+	}
+	*buffer = append(slices.Grow((*buffer)[:0], len(mapped)+wordSize), mapped...)
+	if crc32.Update(seed, checksumTable, *buffer) != expectedChecksum {
+		f.MarkCorrupt()
+		return nil
+	}
+	return *buffer
 }
 
 // decoder reads varints and byte strings. Past the end of data it returns zeros and empty strings.

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
 
 // content is what a test has written.
@@ -113,11 +115,7 @@ func TestReadsEqualTheWrittenContent(t *testing.T) {
 			f, err := Open(c.data)
 			require.NoError(t, err)
 			require.True(t, c.hasPositions(f))
-			rowsByTerm := map[string][]uint32{}
-			for cursor := f.NewCursor(""); cursor.IsValid(); cursor.Advance() {
-				rowsByTerm[string(cursor.GetTerm())] = cursor.AppendRows(nil)
-			}
-			require.True(t, maps.EqualFunc(c.rowsByTerm, rowsByTerm, slices.Equal))
+			require.True(t, maps.EqualFunc(c.rowsByTerm, readTerms(f.NewCursor("")), slices.Equal))
 			for range 40 {
 				bounds := drawBounds(random, len(c.rows))
 				listed, marked, tested := readSelection(f, bounds, c.rows, scratch)
@@ -159,4 +157,49 @@ func TestNoCorruptByteGivesAWrongResultUnnoticed(t *testing.T) {
 			require.ErrorIs(t, f.VerifyBody(t.Context().Err), ErrCorrupt)
 		}
 	}
+}
+
+// readTerms returns the rows of each term from the cursor's on.
+func readTerms(cursor *Cursor) map[string][]uint32 {
+	rowsByTerm := map[string][]uint32{}
+	for ; cursor.IsValid(); cursor.Advance() {
+		rowsByTerm[string(cursor.GetTerm())] = cursor.AppendRows(nil)
+	}
+	return rowsByTerm
+}
+
+func TestCorruptionOfACursorsBlockGivesNoWrongResultUnnoticed(t *testing.T) {
+	c := writeContent(t, rand.New(rand.NewPCG(3, 0)), 20, true)
+	for offset := range c.data {
+		data := bytes.Clone(c.data)
+		f, err := Open(data)
+		require.NoError(t, err)
+		cursor := f.NewCursor("")
+		data[offset] ^= 1
+		require.True(t, maps.EqualFunc(c.rowsByTerm, readTerms(cursor), slices.Equal) || f.IsCorrupt(), "offset %d", offset)
+	}
+}
+
+func TestZeroedWordIsCorruptAtEveryIndex(t *testing.T) {
+	words := make([]uint64, 1<<20)
+	for wordIndex := range words {
+		if _, mismatch := readWord(words, wordIndex); mismatch == 0 {
+			t.Fatalf("a zero passes the check of word %d", wordIndex)
+		}
+	}
+}
+
+func TestVerifiedPartitionIsNotReadFromTheFileAgain(t *testing.T) {
+	c := writeContent(t, rand.New(rand.NewPCG(4, 0)), 2000, false)
+	f, err := Open(c.data)
+	require.NoError(t, err)
+	cursor := f.NewCursor("term-50")
+	list := cursor.getList()
+	require.True(t, cursor.count > maxInlineCount && !list.isBitmap())
+	deltas := f.readPartition(list, 0, new([]byte))
+	require.Positive(t, deltas.count)
+	clear(c.data)
+	pairs := make([][2]uint32, (deltas.count+1)/2)
+	decodeDeltas(pairs, deltas.data, deltas.width, 0)
+	require.Equal(t, c.rowsByTerm["term-50"][:deltas.count], cast.Slice[uint32](pairs)[:deltas.count])
 }

@@ -8,10 +8,10 @@ const (
 	wordDataMask     = 1<<wordDataBitCount - 1
 )
 
-// computeCheck returns the check in the bits above wordDataMask. No 16 consecutive bits of the first multiplier are equal,
-// so a change of any one data bit changes the check.
+// computeCheck returns the check in the bits above wordDataMask. No 15 consecutive bits of the first multiplier are equal,
+// so a change of any one data bit changes the check. The highest bit is always set, so a zeroed word fails at every index.
 func computeCheck(data uint64, wordIndex int) uint64 {
-	return data*0x9e3779b97f4a7c15 + uint64(wordIndex+1)*0xc2b2ae3d27d4eb4f
+	return data*0x9e3779b97f4a7c15 + uint64(wordIndex+1)*0xc2b2ae3d27d4eb4f | 1<<63
 }
 
 // readWord returns the data of a checked word, and a nonzero mismatch if the word is corrupt.

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
@@ -42,9 +43,12 @@ func (l postingList) isBitmap() bool { return l.shift == 0 }
 
 func (l postingList) getFirstWordIndex() int { return int(l.offset / wordSize) }
 
-// computePartitionChecksum includes the location, so that it also verifies the directory entries that have led to encoded.
-func computePartitionChecksum(list postingList, partition uint32, encoded []byte) uint32 {
-	seed := uint32(list.offset) + partition*partitionEntrySize
+// getChecksumSeed depends on the location, so that a checksum also verifies the directory entries that have led to the partition.
+func (l postingList) getChecksumSeed(partition uint32) uint32 {
+	return uint32(l.offset) + partition*partitionEntrySize
+}
+
+func computePartitionChecksum(seed uint32, encoded []byte) uint32 {
 	if len(encoded) == 0 {
 		return seed | 1<<31
 	}
@@ -65,7 +69,7 @@ func encodePartitions(buffer []byte, list postingList, rows []uint32, rowCount u
 			buffer = appendDeltas(buffer, rows[:count], partition<<list.shift, getBitCount(uint64(allDeltas)))
 		}
 		rows = rows[count:]
-		entry := uint64(len(buffer)) | uint64(computePartitionChecksum(list, partition, buffer[start:]))<<32
+		entry := uint64(len(buffer)) | uint64(computePartitionChecksum(list.getChecksumSeed(partition), buffer[start:]))<<32
 		binary.LittleEndian.PutUint64(buffer[partition*partitionEntrySize:], entry)
 	}
 	return buffer
@@ -97,22 +101,27 @@ func readBits(data []byte, bitOffset uint32) uint64 {
 	return *cast.Pointer[uint64](&data[bitOffset/8]) >> (bitOffset % 8)
 }
 
-func (f *File) readPartition(list postingList, partition uint32) deltaReader {
+// partitionBuffers holds the buffers of readPartition for the reads that have no Scratch.
+var partitionBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// readPartition returns a reader of a copy in *buffer.
+func (f *File) readPartition(list postingList, partition uint32, buffer *[]byte) deltaReader {
 	entryOffset := list.offset + uint64(partition)*partitionEntrySize
 	start := uint64((f.footer.RowCount-1)>>list.shift+1) * partitionEntrySize
 	if partition > 0 {
 		start = uint64(binary.LittleEndian.Uint32(f.data[entryOffset-partitionEntrySize:]))
 	}
 	entry := binary.LittleEndian.Uint64(f.data[entryOffset:])
-	encoded := f.getRange(list.offset+start, list.offset+uint64(uint32(entry)))
-	if computePartitionChecksum(list, partition, encoded) != uint32(entry>>32) {
-		f.MarkCorrupt()
+	mapped, seed, checksum := f.getRange(list.offset+start, list.offset+uint64(uint32(entry))), list.getChecksumSeed(partition), uint32(entry>>32)
+	if len(mapped) == 0 && checksum == computePartitionChecksum(seed, nil) {
 		return deltaReader{}
-	} else if len(encoded) < partitionHeaderSize {
+	}
+	encoded := f.copyVerified(buffer, mapped, seed, checksum)
+	if len(encoded) < partitionHeaderSize {
 		return deltaReader{}
 	}
 	header := binary.LittleEndian.Uint32(encoded)
-	r := deltaReader{f.data[list.offset+start+partitionHeaderSize:], header >> widthBitCount, header % (1 << widthBitCount)}
+	r := deltaReader{encoded[partitionHeaderSize : len(encoded)+wordSize], header >> widthBitCount, header % (1 << widthBitCount)}
 	if r.width == 0 || r.width > maxDeltaWidth || int(r.count)*int(r.width) > 8*len(encoded) {
 		f.MarkCorrupt()
 		return deltaReader{}
@@ -120,8 +129,8 @@ func (f *File) readPartition(list postingList, partition uint32) deltaReader {
 	return r
 }
 
-func (f *File) appendPartitionRows(rows []uint32, list postingList, partition uint32) []uint32 {
-	deltas := f.readPartition(list, partition)
+func (f *File) appendPartitionRows(rows []uint32, list postingList, partition uint32, buffer *[]byte) []uint32 {
+	deltas := f.readPartition(list, partition, buffer)
 	rows = slices.Grow(rows, int(deltas.count)+1)
 	decodeDeltas(cast.Slice[[2]uint32](rows[len(rows):][:deltas.count+1]), deltas.data, deltas.width, partition<<list.shift)
 	return rows[:len(rows)+int(deltas.count)]
@@ -142,9 +151,10 @@ func (f *File) appendListRows(rows []uint32, list postingList, start, end uint32
 	if list.isBitmap() {
 		return f.appendBitmapRows(rows, start, end, list.getFirstWordIndex())
 	}
-	previousCount := len(rows)
+	previousCount, buffer := len(rows), partitionBuffers.Get().(*[]byte)
+	defer partitionBuffers.Put(buffer)
 	for partition := start >> list.shift; partition<<list.shift < end; partition++ {
-		rows = f.appendPartitionRows(rows, list, partition)
+		rows = f.appendPartitionRows(rows, list, partition, buffer)
 	}
 	return clipAppendedRows(rows, previousCount, start, end)
 }
@@ -182,13 +192,13 @@ func clipAppendedRows(rows []uint32, previousCount int, start, end uint32) []uin
 	return append(rows[:previousCount], rows[firstKept:]...)
 }
 
-func (f *File) containsListRow(list postingList, row uint32) bool {
+func (f *File) containsListRow(list postingList, row uint32, buffer *[]byte) bool {
 	if list.isBitmap() {
 		bit, mismatch := readBit(f.words, list.getFirstWordIndex(), row)
 		f.checkMismatch(mismatch)
 		return bit != 0
 	}
-	deltas, current := f.readPartition(list, row>>list.shift), row>>list.shift<<list.shift
+	deltas, current := f.readPartition(list, row>>list.shift, buffer), row>>list.shift<<list.shift
 	for bitOffset := uint32(0); bitOffset < deltas.count*deltas.width; bitOffset += deltas.width {
 		if current += uint32(readBits(deltas.data, bitOffset)) & (1<<(deltas.width%32) - 1); current >= row {
 			return current == row
@@ -214,8 +224,8 @@ func (f *File) markListRows(list postingList, rows []uint32, marks []uint8, scra
 			count++
 		}
 		if count == 1 {
-			marks[0] |= convertBool(f.containsListRow(list, rows[0]))
-		} else if scratch.partitionRows = f.appendPartitionRows(scratch.partitionRows[:0], list, partition); list.shift > probeTableBitCount {
+			marks[0] |= convertBool(f.containsListRow(list, rows[0], &scratch.partitionBuffer))
+		} else if scratch.partitionRows = f.appendPartitionRows(scratch.partitionRows[:0], list, partition, &scratch.partitionBuffer); list.shift > probeTableBitCount {
 			markSortedRows(scratch.partitionRows, rows[:count], marks)
 		} else {
 			scratch.markNearbyRows(scratch.partitionRows, rows[:count], marks)

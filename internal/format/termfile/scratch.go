@@ -13,6 +13,7 @@ const (
 type Scratch struct {
 	cursor                    Cursor
 	partitionRows, sortedRows []uint32
+	partitionBuffer           []byte
 	probeNumber               uint8
 	probeTable                [1 << probeTableBitCount]uint8
 }

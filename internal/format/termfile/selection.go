@@ -134,10 +134,12 @@ func TestRows(selections []*Selection, rows []uint32) (selected uint64) {
 	for index := range rows {
 		words[index] = *addresses[index]
 	}
+	buffer := partitionBuffers.Get().(*[]byte)
+	defer partitionBuffers.Put(buffer)
 	for index, row := range rows {
 		var isSelected bool
 		if s := selections[index]; s.values.width == 0 {
-			isSelected = s.containsListedRow(row)
+			isSelected = s.containsListedRow(row, buffer)
 		} else {
 			wordIndex, shift := s.locateWord(row)
 			isSelected = s.containsValue(s.decodeValue(words[index], wordIndex, shift))
@@ -152,9 +154,9 @@ func (s *Selection) decodeValue(word uint64, wordIndex int, shift uint32) uint32
 	return uint32(word >> (shift % 64) & s.values.getValueMask())
 }
 
-func (s *Selection) containsListedRow(row uint32) bool {
+func (s *Selection) containsListedRow(row uint32, buffer *[]byte) bool {
 	for _, list := range s.lists {
-		if s.file.containsListRow(list, row) {
+		if s.file.containsListRow(list, row, buffer) {
 			return true
 		}
 	}
