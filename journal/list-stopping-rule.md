@@ -66,6 +66,18 @@ Cells have the lists of a set, the recall, and the CPU seconds of the calibratio
 of 3,000 held-out queries among 750,000 rows in shoots of text embeddings, 0.3-0.7% were below 0.5 in different calibrations on one or three sets, against 0.6% before. A top 1 misses its row in 1.7% of the searches.
 Second entries for all rows gained nothing there at an equal share of poor searches.
 
+### In a cluster
+
+`bench production --category-filters --filtered-search-fraction 0.5 --new-keys` ran with 700,000 float16 rows derived from 30,000 text embeddings, 1,500 rows/s and 300 searches/s, on four cores of a machine with a load of 55-100.
+Cells have the query nodes' cores in two alternating runs, which precede the [wider slack of groups](rescoring-by-bounds.md#what-the-tests-of-other-data-then-found).
+
+| | First 15 s | Next 15 s | Recall |
+|---|---|---|---|
+| 362a797c | 1.20; 1.17 | 0.97; 0.97 | 0.987-0.989 |
+| Now, with all other changes of this release | 1.20; 1.17 | 1.12; 1.07 | About 0.96 |
+
+**The target of 0.55 times the CPU is missed: this workload gained nothing.** Searches took 3.2 s of a profile before and 3.6 s now, of which the filtered half takes about three quarters. Calibrations took 14% of the first 15 s.
+
 ## The router
 
 It takes 11-23% of an unfiltered search in process. Looking ahead no longer makes it order further lists, which was not measured alone. A random codebook of 267,000 lists took 0.42 ms to order 150, against 0.05 ms for 4,262 real lists.

@@ -80,6 +80,9 @@ The scan assumes that a row's tail has at most a usual cosine with the query's, 
 
 Both now have at least 0.989. `TestRecallHoldsForATopicOutsideTheProjection` and `TestRecallHoldsForQueriesInsideShootsWithSketches` cover these cases.
 
+`bench production` on rows derived from text embeddings had only 0.955-0.966, where the lab had 0.985. The lab's groups had their source row as the representative, and the benchmark's have none.
+Groups then hid 3.3% of the neighbors, which no calibration can see. A slack of 1.4 times the isotropic one took the lab from 0.963 to 0.977, for 20-35% more vectors among groups, and 7% more for CLIP text queries than the figures above.
+
 A target of 0.999 first gave 0.996, even over all lists. The limits that are assumed for tails and groups now grow with the margin, and the margin grows faster above the default target. Text and CLIP then have 0.999.
 
 ## Probe sets

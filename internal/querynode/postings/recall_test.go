@@ -12,6 +12,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/bench/vectorset"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -234,6 +235,30 @@ func TestFewQueriesMissTheirNeighborsAmongVideoFrames(t *testing.T) {
 	// This is the calibration before the last videos.
 	w.setCalibration(postings.Calibration{ThresholdOffset: -1.25, UsualProbeCount: 22})
 	c.requireRecall(t, w, defaultTarget, 1, "other videos")
+}
+
+// Derived rows differ by the difference of two other rows, and so in the directions of the queries.
+func TestGroupsOfAnisotropicNearDuplicatesHideFewNeighbors(t *testing.T) {
+	t.Parallel()
+	const dimension, rowCount = 768, 50_000
+	fillSource := func(output []float32, index uint64) {
+		clear(output)
+		addNoise(output, 0, index, 1)
+		for component := range output {
+			output[component] /= float32(math.Hypot(1, float64(component)/48))
+		}
+		checker.NormalizeVector(output)
+	}
+	set := &vectorset.Set{}
+	for index := range uint64(rowCount / 25) {
+		set.Rows = append(set.Rows, make([]float32, dimension))
+		fillSource(set.Rows[index], rowCount+index)
+	}
+	fillRow := func(output []float32, index uint64) { set.FillRow(output, rowCount+index) }
+	c := newCorpus(t, functionSet{fillRow, fillSource}, vector.Space{Dimension: dimension, Metric: vector.L2}, rowCount, rowCount)
+	w := c.newWorkload(t, 1000, 10, "")
+	w.setCalibration(postings.GetHardestCalibration())
+	require.Greater(t, c.requireRecall(t, w, defaultTarget, 1, "derived rows").getRecall(), 0.965)
 }
 
 // The members of a shoot have nearly parallel tails, which the scan does not expect of a query and a row.

@@ -29,8 +29,10 @@ const (
 	resolutionRatio = 4
 	// A member of a group is assumed to lie at most groupDeviationCount standard deviations of an isotropic offset towards a query.
 	groupDeviationCount = 4
+	// Real near-duplicates differ in the directions in which queries vary too, which multiplies that deviation by anisotropyFactor.
+	anisotropyFactor = 1.4
 	// remoteGroupShare of that applies to a remote query, which lies mostly in directions in which the rows do not vary.
-	remoteGroupShare = 0.5
+	remoteGroupShare = 0.45
 )
 
 // Comparer finds near-duplicates among the entries of one list, without their vectors. It is safe for concurrent use.
@@ -277,7 +279,7 @@ func (r GroupRadius) ScaleToMemberCount(memberCount int) GroupRadius {
 
 // getGroupWeight returns by how much, for each unit of its separation, a member of a group may be nearer than another member at distance.
 func (q *Query) getGroupWeight(layerIndex uint8, distance float32) float64 {
-	weight := q.book.getGroupCosine() * q.layers[layerIndex].convertRadius(1) * getAssumptionScale(q.errorMargin)
+	weight := q.book.getGroupCosine() * q.layers[layerIndex].convertRadius(1) * anisotropyFactor * getAssumptionScale(q.errorMargin)
 	if q.layers[layerIndex].magnification != 1 {
 		weight *= remoteGroupShare
 	}
