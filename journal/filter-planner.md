@@ -86,6 +86,9 @@ These are multiples of an unfiltered search, which took about 1.1 ms in both. Th
 The bold cells miss the target. A filter that excludes the query's surroundings leaves matches that are all about equally far, so the search scans a third of the lists however cheaply it selects.
 A range has no cached codes either. Codes for quantiles of an attribute would remove its tests and its listing, which are about 40% of its time, but not that scan.
 
+Over 1 million rows of 768 dimensions, an unfiltered search took 0.66 ms, and the lowest recall was 0.98. Filters of 10% and 50% took 1.2-1.8 times that, those of 1% 2.5-3.5 times, and those of 0.1% 2.1-3.8 times.
+The range that depends on the vector took 4.5 times at 1%, and 23 times at 10%.
+
 These are all nodes' milliseconds for about 1,000 matches by a contributor, a keyword and a date range, at 32 dimensions. Other nodes were still using a core at the larger size.
 
 | Call | 400,000 rows | 4 million rows |
