@@ -163,6 +163,10 @@ func (b *build) readRows(w *worker, table *termTable, gap Range, maxByteCount in
 					end = rows[index].GetPosition()
 				}
 			}
+			if readErr == nil {
+				// A page can be evicted and read back changed while the worker waits for a core, and the file would keep its terms.
+				_, readErr = run.AppendLiveRows(rows[:0])
+			}
 			if pagecache.Evict(missingPages); readErr != nil || err != nil || end < gap.End {
 				break
 			}

@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	segmentfile "github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
@@ -229,6 +230,44 @@ func TestBuildSkipsAShardWithUnreadableRows(t *testing.T) {
 	require.Equal(t, []Range{{0, 0, 50}}, m.GetUncoveredRanges())
 	require.Len(t, m.AppendRows(nil, 0, MaxRowID, 100), 50)
 	m.Release()
+}
+
+func TestBuildDiscardsRowsThatChangeAfterTheirVerification(t *testing.T) {
+	const rowCount = 2 * workPerCheck / rowWork
+	for name, corruptFile := range map[string]func(stored, attributes []byte) []byte{
+		"value": func(stored, _ []byte) []byte { return bytes.ReplaceAll(stored, []byte("red"), []byte("rex")) },
+		"encoding": func(stored, attributes []byte) []byte {
+			return bytes.ReplaceAll(stored, attributes, bytes.Repeat([]byte{0xff}, len(attributes)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var stored, attributes []byte
+			f := newFixture(t, 1, func(n *Node) {
+				// The build first waits for a core in the middle of its run of rows.
+				n.AcquireCore = func(context.Context) (func(), error) {
+					copy(stored, corruptFile(stored, attributes))
+					return func() {}, nil
+				}
+			})
+			s := f.shards[0]
+			f.writeColors(0, rowCount, "red")
+			f.sealShard(s, false)
+			entry := s.manifest.Segments[0]
+			stored, attributes = s.objects[entry.SegmentID], s.log.GetRow(rowCount).Attributes
+			file, err := segmentfile.Decode(stored)
+			require.NoError(t, err)
+			var codes bytes.Buffer
+			require.NoError(t, replica.WriteSegmentCodes(&codes, testSpace, file))
+			loaded := replica.New(newReplicaConfig())
+			loaded.Rebuild(s.manifest, []*replica.Segment{replica.NewSegment(testSpace, entry, file, codes.Bytes(), func() {})})
+			s.swapReplica(loaded)
+
+			require.NoError(t, f.collection.WaitForBuild(t.Context(), f.compileFilter(colorFilter).GetSelector()))
+			m := f.lookUp(colorFilter)
+			defer m.Release()
+			require.Equal(t, []Range{{0, 0, rowCount}}, m.GetUncoveredRanges())
+		})
+	}
 }
 
 func TestFailingDiskDelaysNoRecordAndBoundsMemory(t *testing.T) {
