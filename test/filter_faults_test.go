@@ -204,7 +204,10 @@ func (c *mixedCollection) loseUnsealedRows() {
 
 func TestFiltersOfMixedValuesAgreeWithAModelDuringFaults(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, buildIndexConfig(2, "--seal-source=reencode"))
+	config := buildIndexConfig(2, "--seal-source=reencode")
+	// recover copies the segments while the flush nodes compact them, so the inputs must remain.
+	config.ExtraFlags["flush"] = append(config.ExtraFlags["flush"], "--gc-grace-period=10m")
+	cluster := harness.StartCluster(t, config)
 	collection := cluster.CreateCollection(client.Collection{Dimension: mixedDimension, ShardCount: 4, SealInterval: time.Second})
 	c := &mixedCollection{t, cluster, collection.Name, rand.New(rand.NewPCG(1, 2)), map[string]client.Row{}}
 	c.writeRows(c.random.Perm(mixedKeyCount))
