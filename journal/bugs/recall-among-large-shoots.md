@@ -21,3 +21,11 @@ Why the calibration misjudges these rows is not known. A wide shoot fills all of
 But a minimum radius of 0.12 for that did not raise the offset. The 1,024 rows also come from few shoots, and may be too few independent queries to show a rate of 2%.
 
 `TestFewQueriesMissTheirNeighborsAmongLargeShoots` is expected to fail.
+
+## Under `dot`, the mean recall fails too
+
+With lognormal norms (a deviation of 1) at 48 dimensions, a few long shoots hold the neighbors of most queries. Most of the missed ones were in the last quarter of the rows, which followed the training and the calibration.
+In four runs on one query node, the worst kind of search had a recall of 0.85 to 0.96 within a minute of that load, and release 362a797c had 0.89 to 0.93. `measured_recall` showed 0.93 in a run with 0.86 to 0.90.
+The calibration was again at -1.25 where it was logged. Whether the gateway's effort levels restore the target later was not measured.
+
+`TestRecallHoldsUnderDotAmongLaterShootsOfUnequalNorms` has a recall of 0.87, and is expected to fail.

@@ -60,3 +60,32 @@ func TestFewQueriesMissTheirNeighborsAmongLargeShoots(t *testing.T) {
 	require.GreaterOrEqual(t, totals.getRecall(), defaultTarget)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, 100*poorCount, queryCount) })
 }
+
+// The last quarter of the rows follows the training and the calibration. See journal/bugs/recall-among-large-shoots.md.
+func TestRecallHoldsUnderDotAmongLaterShootsOfUnequalNorms(t *testing.T) {
+	t.Parallel()
+	const dimension, rowCount, queryCount, shootSize = 48, 60_000, 1000, 200
+	fillRow := func(output []float32, index uint64) {
+		shoot := index / shootSize
+		clear(output)
+		addNoise(output, 0, shoot%30, 1)
+		addNoise(output, 1, shoot, 1)
+		addNoise(output, 2, index, 0.05)
+		scale := math.Exp(rand.New(rand.NewPCG(3, shoot)).NormFloat64())
+		for component := range output {
+			output[component] *= float32(scale / math.Sqrt(1+float64(component)/8))
+		}
+	}
+	set := functionSet{fillRow, func(output []float32, index uint64) { fillRow(output, index*7919%rowCount) }}
+	space := vector.Space{Dimension: dimension, Metric: vector.Dot}
+	trained := newCorpus(t, set, space, rowCount*3/4, rowCount*3/4)
+	c := newCorpusWithCodebook(t, set, space, trained.codebook, rowCount)
+	w := c.newWorkload(t, queryCount, 10, "")
+	w.setCalibration(trained.measureNodeCalibration(t, postings.CalibrationQueryCount, 1))
+	var totals searchTotals
+	for range queryCount {
+		c.runSearch(t, w, defaultTarget, &totals)
+	}
+	t.Logf("recall %.3f", totals.getRecall())
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, totals.getRecall(), defaultTarget) })
+}
