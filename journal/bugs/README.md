@@ -353,3 +353,4 @@ The [journal](../README.md) has the design decisions.
 | [planted-monotonic-read](planted-monotonic-read.md) | A history checker seemed to miss a read that preceded an earlier one | Disproved |
 | [meta-peer-backoff](meta-peer-backoff.md) | The meta nodes had no quorum for a minute after a partition | Fixed |
 | [retired-gateway-stale-read](retired-gateway-stale-read.md) | A retired gateway read the collection that a restore or a recovery had replaced | Fixed |
+| [term-file-changed-after-verification](term-file-changed-after-verification.md) | A merge of term files stored bytes that had changed after their verification | Fixed |
