@@ -137,3 +137,19 @@ These ran on a **heavily loaded** Zen 5 machine, so trust the counts and the rat
 | Two keywords, 1% | 0.999 | 0 | 37,588 | 36 | 36; 36; 37 |
 
 "Vectors read" counts the rescored rows, and not the rows that a filter read and rejected.
+
+## The new engine at 3 million rows
+
+`EXTRA_FLAGS='--duration 20s' tools/baselines/run BINARY out search-cpu` on one fresh 32-vCPU AMD EPYC VM, in three alternating runs with 362a797c first. No search failed, and no answer was wrong.
+10b760be has the term index, the groups and the new stopping rule.
+
+| | 362a797c | 10b760be | Ratio of the means | Target |
+|---|---|---|---|---|
+| Query cores, top 10 | 4.16; 4.53; 4.14 | 2.65; 2.55; 2.22 | **0.58** | 0.3 |
+| Query cores, top 60 | 5.11; 5.50; 5.44 | 3.75; 3.55; 3.31 | **0.66** | 0.3 |
+| Search p99, top 10, ms | 23.5; 20.2; 19.0 | 14.8; 14.8; 12.4 | 0.67 | |
+| Slowest search, top 10, ms | 44; 46; 39 | **87; 98; 51** | 1.8 | |
+| Findable p99, top 10, ms | 23.0; 22.1; 19.8 | 14.2; 13.0; 11.8 | 0.60 | |
+| Recall, top 10 | 0.984; 0.989; 0.990 | 0.985; 0.988; 0.987 | | 0.95 |
+
+The cores include the application of 8,000 rows/s on two replicas. Recall is still far above its target, because the calibration keeps the share of poor queries under 1%. Real embeddings were not run on this machine.
