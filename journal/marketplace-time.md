@@ -1,6 +1,50 @@
-# Where the time goes in `marketplace`, at 362a797c
+# Where the time goes in `marketplace`
 
 This is the main job on **one machine with 10 million rows**, not at the full size of 2 billion rows. The job is 60 s of load: 2.4 million rows, 180,000 searches and 6,000 probes.
+
+**The two builds below did not alternate, and ran on different hosts.** The workload also differs: the first filters are now sent before the preload, so the term index is built before the measurement. `--cold-filters` was not run.
+
+## At 443dc651
+
+A fresh 32-vCPU AMD EPYC VM ran the generator and the whole cluster, with `tools/baselines/run bin/veclog out marketplace`. Each cell has three consecutive runs, in their order.
+No answer was wrong, and the recall was 0.991; 0.984; 0.990. **Every run misses the search rate and the findable target.**
+
+| | Measured | Limit, or remark |
+|---|---|---|
+| Searches completed, of 180,000 | **161,210; 139,677; 121,935** | The other 10%; 22%; 32% failed |
+| Searches/s | 2,686; 2,322; 2,028 | 3,000 were offered |
+| Time for all searches at that rate (calculated) | **67; 78; 89 s** | **14 s** for the CPUs, and **42-67 s** for the disk; see [below](#how-the-limit-was-counted). The offered rate allows no less than 60 s. The true time is longer, since filtered searches failed more often |
+| Rows/s | 39,975; 39,987; 39,961 | 40,000 were offered, and none was refused |
+| **Phases: p50 / p90 / p99 / last, in ms** | | On one machine, the phases are those of single requests |
+| Send to acknowledgement | 26 / 67 / 209 / 590; 54 / 334 / 887 / 1,775; 53 / 313 / 962 / 1,722 | |
+| Commit to applied | 13 / 104 / 347 / 576; 23 / 171 / 362 / 576; 39 / 261 / 500 / 749 | |
+| Send to findable | 59 / 148 / **771** / 1,885; 117 / 576 / **1,118** / 1,985; 142 / 532 / **1,300** / 1,835 | The target for p99 is 100. No probe was missed |
+| Completed unfiltered searches, without the last | 21 / 62 / 186; 28 / 119 / 456; 42 / 145 / 539 | 2%; 10%; 14% failed |
+| Completed searches for two keywords, without the last | 36 / 150 / 360; 53 / 220 / 746; 85 / 268 / 532 | 19%; 36%; 50% failed |
+| **Shares of the 32 cores** | | |
+| Computing | 77%; 77%; 75% | Query nodes take 17.6; 17.0; 16.8 cores, and the generator 3.9; 4.4; 4.0 |
+| Sending and receiving | 5%; 5%; 5% | Loopback only |
+| In file system calls | 3%; 2%; 2% | 434; 470; 428 MB/s written, and 21; 18; 41 MB/s read |
+| Idle while waiting for the disk | 3%; 4%; 4% | |
+| Idle otherwise | 12%; 11%; 13% | The host took 0.02; 0.12; 0.50 cores |
+| Share of a median unfiltered search that is waiting | Not measured | These runs do not give the CPU time of one kind of search |
+
+### Why the slowest were slowest
+
+The output supports only the following. It has neither the searches' errors nor traces of single requests.
+
+1. The machine is still saturated: 26-27 cores are busy. The query nodes spend 6.6; 7.3; 8.3 ms of CPU per completed search, their work on writes included, where the limit assumes 0.9 ms for a search. Filter evaluation is 22-23% of their profile.
+2. Searches by category, date, one keyword and two keywords fail equally often, within one percentage point in each run. Keyword searches no longer stand out.
+3. The disk's write rate is in the range that such disks sustain at most. Whether it delayed the acknowledgements was not measured.
+4. Each run was slower than the one before, and the host took more CPU time in each. That half core is too little to account for the difference by itself, and the cause was not found.
+
+Per-second figures were kept only for the odd seconds of the first two runs. Both start slowly, with 927 and 1,411 searches in the first second.
+Neither has the lasting fall from 47 s of [an earlier run](marketplace-saturation.md). The second has a **short stall at 49 s**: busy cores fell from 27 to 19.7, the acknowledgement p99 was 1.1 s,
+and the findable p99 was 2.0 s, which is that run's maximum. Searches fell to 1,516 a second at 53 s and then recovered, and the row rate held.
+**Whether a training coincides is unknown.** The last codebooks had 9,378 and 10,333 lists, but the output lacks the load's start time, which is needed to align their log lines with it.
+
+## Earlier, at 362a797c
+
 The machine is a fresh 32-vCPU AMD EPYC (Zen 3, without AVX-512) VM with 128 GiB and one virtual disk. It ran the generator and the whole cluster, with two query nodes.
 Each cell has three runs, in their order. [marketplace-baselines](marketplace-baselines.md) has the command and the other figures. No answer was wrong.
 
@@ -39,9 +83,9 @@ These are estimates, not measurements. A row has 1,536 bytes of vector and about
 | **CPU, in all** | 445 core-s on 32 cores | **14 s** |
 | **Disk** | Three logs and one segment are 20 GB, before compaction. Such disks [sustain](../docs/performance.md) 300-480 MB/s of new data; this one's limit was not measured | **42-67 s** |
 
-So the searches need at least 36 times the CPU limit, and the writes are already near the disk's limit. Once searches are cheap, the disk is likely to be the next bottleneck on one machine.
+So at 362a797c the searches need at least 36 times the CPU limit, and the writes are already near the disk's limit. Once searches are cheap, the disk is likely to be the next bottleneck on one machine.
 
-## Why the slowest were slowest
+## Why the slowest were slowest at 362a797c
 
 **They had more work, and the others waited for them.** There was no fault, and no CPU time was taken by the host.
 
