@@ -26,6 +26,7 @@ type candidateBatch struct {
 	rows []replica.StoredRow
 	// isSelected is set for rows that the index has selected, whose fields are not verified. The others are uncovered and verified.
 	isSelected bool
+	verifier   fieldVerifier
 
 	selected     []termindex.RowID
 	missingPages [][]byte
@@ -35,7 +36,7 @@ var candidateBatchPool = sync.Pool{New: func() any { return new(candidateBatch) 
 
 func (b *candidateBatch) release() {
 	clear(b.rows)
-	b.core, b.rows = nil, b.rows[:0]
+	b.core, b.rows, b.verifier = nil, b.rows[:0], fieldVerifier{}
 	candidateBatchPool.Put(b)
 }
 
@@ -96,7 +97,8 @@ func (r *candidateReader) readBatch(ctx context.Context, batch *candidateBatch) 
 	}
 	clear(batch.rows)
 	runs, isDone := r.takeWork(batch)
-	if batch.isSelected = len(runs) == 0; batch.isSelected {
+	batch.isSelected, batch.verifier = len(runs) == 0, newFieldVerifier(batch.core, len(runs) > 0)
+	if batch.isSelected {
 		batch.rows = r.lookup.appendLiveRows(batch.rows[:0], batch.selected)
 		return isDone, r.visit(batch)
 	}
@@ -131,20 +133,16 @@ func (r *candidateReader) takeWork(batch *candidateBatch) (runs []replica.RowRun
 }
 
 // selectMatches returns those of rows, which belong to the batch, that pass filter. It overwrites rows.
-// It verifies the rows that it rejects, because corruption could hide a match.
 func (b *candidateBatch) selectMatches(ctx context.Context, filter *rowFilter, rows []replica.StoredRow) ([]replica.StoredRow, error) {
-	var verifier replica.RowVerifier
 	matches := rows[:0]
 	for index, row := range rows {
 		if b.isSelected && index%replica.PrefetchRowCount == 0 {
 			replica.PrefetchFields(rows[index:min(index+replica.PrefetchRowCount, len(rows))])
 		}
-		if b.core.Yield(); filter.matchFields(ctx, row.GetKey(), row.GetAttributes()) {
+		if isMatch, err := b.verifier.matchRow(ctx, filter, row); err != nil {
+			return nil, err
+		} else if isMatch {
 			matches = append(matches, row)
-		} else if b.isSelected {
-			if err := verifier.VerifyFields(row); err != nil {
-				return nil, err
-			}
 		}
 	}
 	return matches, filter.getError()

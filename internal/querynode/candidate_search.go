@@ -98,7 +98,8 @@ func (s *candidateScorer) scoreBatch(ctx context.Context, batch *candidateBatch)
 func (s *candidateScorer) scoreSelectedRows(ctx context.Context, core *scheduler.Core, lookup *termLookup, selected []termindex.RowID) error {
 	batch := candidateBatchPool.Get().(*candidateBatch)
 	defer batch.release()
-	batch.core, batch.isSelected, batch.rows = core, true, lookup.appendLiveRows(batch.rows, selected)
+	batch.core, batch.isSelected, batch.verifier = core, true, newFieldVerifier(core, false)
+	batch.rows = lookup.appendLiveRows(batch.rows, selected)
 	return s.scoreBatch(ctx, batch)
 }
 

@@ -63,7 +63,8 @@ func sendLiveRows(view replica.View, stream querypb.Query_ExportShardServer) err
 				if err := stream.Send(response); err != nil {
 					return err
 				}
-				response, responseSize = &querypb.ExportShardResponse{}, 0
+				// Send can wait for long, so the next row's block needs a new verification.
+				response, responseSize, verifier = &querypb.ExportShardResponse{}, 0, replica.RowVerifier{}
 			}
 		}
 	}

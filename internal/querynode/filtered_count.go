@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
 // countMatches counts the live rows that match expression in shards, which must not be empty.
@@ -29,9 +28,6 @@ func (n *queryNode) countMatches(ctx context.Context, indexes *collectionIndexSe
 		matches := batch.rows
 		if !batch.isSelected || !isDecided {
 			matches, err = batch.selectMatches(ctx, filter, matches)
-		}
-		if err == nil && batch.isSelected && !isDecided {
-			err = new(replica.RowVerifier).VerifyRowFields(matches)
 		}
 		total.Add(uint64(len(matches)))
 		return err

@@ -63,7 +63,7 @@ type rowScan struct {
 	filter                           *rowFilter
 	deadline                         time.Duration
 	remainingRowCount, remainingSize int
-	verifier                         replica.RowVerifier
+	verifier                         fieldVerifier
 }
 
 // Scan implements querypb.QueryServer.
@@ -164,11 +164,14 @@ func (s *rowScan) readEntries(ctx context.Context, view *replica.View, page *que
 		for index := 0; index < len(entries) && (index < replica.PrefetchRowCount || entries[index].Order == entries[index-1].Order); index++ {
 			positions = append(positions, entries[index].Position)
 		}
-		if rows, err = s.verifier.AppendLiveRows(rows[:0], view, positions); err != nil {
+		if rows, err = new(replica.RowVerifier).AppendLiveRows(rows[:0], view, positions); err != nil {
 			return err
 		}
+		s.verifier = newFieldVerifier(s.core, true)
 		for index, row := range rows {
-			if s.core.Yield(); s.filter == nil || s.filter.matchFields(ctx, row.GetKey(), row.GetAttributes()) {
+			if isMatch, err := s.verifier.matchRow(ctx, s.filter, row); err != nil {
+				return err
+			} else if isMatch {
 				matches = append(matches, orderedRow{row, entries[index].Order})
 			}
 		}
@@ -194,13 +197,17 @@ func (s *rowScan) readCandidates(ctx context.Context, shardIndex uint32, page *q
 	}
 	return true, view.GuardRead(func() error {
 		var matches []orderedRow
+		s.verifier = newFieldVerifier(s.core, true)
 		for rows := range slices.Chunk(s.lookup.appendLiveRows(nil, selected), replica.PrefetchRowCount) {
-			if err := s.verifier.VerifyRowFields(rows); err != nil {
+			if err := new(replica.RowVerifier).VerifyRowFields(rows); err != nil {
 				return err
 			}
 			for _, row := range rows {
-				order := replica.GetScanOrder(hashKey(s.schema, row.GetKey()))
-				if s.core.Yield(); order >= page.Next.Order && s.filter.matchFields(ctx, row.GetKey(), row.GetAttributes()) {
+				s.core.Yield()
+				if err := s.verifier.verifyFields(row); err != nil {
+					return err
+				}
+				if order := replica.GetScanOrder(hashKey(s.schema, row.GetKey())); order >= page.Next.Order && s.filter.matchFields(ctx, row.GetKey(), row.GetAttributes()) {
 					matches = append(matches, orderedRow{row, order})
 				}
 			}
@@ -214,6 +221,11 @@ func (s *rowScan) readCandidates(ctx context.Context, shardIndex uint32, page *q
 
 // appendMatches takes all matching rows with scan orders from that of page.Next to before end, and copies those that fit.
 func (s *rowScan) appendMatches(page *querypb.ShardPage, matches []orderedRow, end uint64) error {
+	for _, match := range matches {
+		if err := s.verifier.verifyFields(match.StoredRow); err != nil {
+			return err
+		}
+	}
 	slices.SortFunc(matches, func(left, right orderedRow) int {
 		if left.order != right.order {
 			return cmp.Compare(left.order, right.order)
@@ -233,7 +245,7 @@ func (s *rowScan) appendMatches(page *querypb.ShardPage, matches []orderedRow, e
 			row.Attributes = bytes.Clone(match.GetAttributes())
 		}
 		if s.request.IncludeVector {
-			if err := s.verifier.VerifyVector(match.StoredRow); err != nil {
+			if err := new(replica.RowVerifier).VerifyVector(match.StoredRow); err != nil {
 				return err
 			}
 			setRowVector(row, bytes.Clone(match.GetStoredVector()), match.GetVectorType())

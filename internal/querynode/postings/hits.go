@@ -62,7 +62,7 @@ func (s *Searcher) rescoreRows(matches []match) {
 	s.computeDistances(s.finder.query.Vector, s.vectors, s.distances)
 	s.rescoredRowCount += len(s.vectors)
 	// A corrupt vector could make its row lose to a farther one.
-	s.finder.verifier.VerifyVectors(s.rows)
+	new(replica.RowVerifier).VerifyVectors(s.rows)
 	clear(s.vectors)
 	clear(s.rows)
 	distances := s.distances

@@ -58,13 +58,12 @@ type matchFinder struct {
 	ownRowFinder      ownRowFinder
 	ownRows           []reference
 	testedRows        [maxTestedRowCount]termindex.RowID
-	verifier          replica.RowVerifier
 	prefetchSink      byte
 }
 
 func (f *matchFinder) startQuery(views Views, query *Query) {
 	f.refiner.startQuery(query)
-	f.views, f.query, f.rejectedCount, f.verifier = views, query, 0, replica.RowVerifier{}
+	f.views, f.query, f.rejectedCount = views, query, 0
 	f.settledLayerCount = int(f.refiner.scanner.lists.settledLayerCount.Load())
 }
 
@@ -269,7 +268,7 @@ func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) (
 		// Corruption could hide a rejected row. An accepted one is verified if it becomes a hit.
 		if f.query.Accept(row.row) {
 			output = append(output, row)
-		} else if err := f.verifier.VerifyFields(row.row); err != nil {
+		} else if err := new(replica.RowVerifier).VerifyFields(row.row); err != nil {
 			return output, err
 		} else if f.rejectedCount++; f.rejectedCount > f.query.MaxCandidateCount {
 			return output, ErrTooManyCandidates

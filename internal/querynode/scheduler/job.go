@@ -44,6 +44,7 @@ type Core struct {
 	// outcome receives the grant, or the end of work.
 	outcome    chan error
 	yieldCount int
+	waitCount  int
 	// hasThread is set in the Core that work receives on a thread of the scheduler.
 	hasThread bool
 
@@ -183,7 +184,11 @@ func (c *Core) Yield() {
 	}
 }
 
+// GetWaitCount counts the calls of RunBlocking, and those of Yield that may have waited.
+func (c *Core) GetWaitCount() int { return c.waitCount }
+
 func (c *Core) endTimeSlice() {
+	c.waitCount++
 	if c.OnSliceEnd != nil {
 		c.OnSliceEnd()
 	}
@@ -215,6 +220,7 @@ func (c *Core) admitLongJob() bool {
 // RunBlocking lets other jobs use the core while call waits for a disk. If the job's context ends meanwhile, it may
 // return without a core.
 func (c *Core) RunBlocking(call func()) {
+	c.waitCount++
 	if c.OnSliceEnd != nil {
 		c.OnSliceEnd()
 	}
