@@ -17,12 +17,6 @@ type GetResult struct {
 	Position string `json:"position"`
 }
 
-// CountResult holds the number of live keys and the position token of the state that was read.
-type CountResult struct {
-	RowCount uint64 `json:"row_count"`
-	Position string `json:"position"`
-}
-
 // Get returns the rows that exist among keys, with their vectors as stored.
 func (c *Client) Get(ctx context.Context, collection string, keys []string, options ...ReadOption) (GetResult, error) {
 	return c.getRows(ctx, collection, keys, false, options)
@@ -36,19 +30,6 @@ func (c *Client) getRows(ctx context.Context, collection string, keys []string, 
 		return GetResult{}, err
 	}
 	return GetResult{Rows: convertSlice(response.Rows, decodeRow), Position: response.Position}, nil
-}
-
-// Count returns the number of live keys.
-func (c *Client) Count(ctx context.Context, collection string, options ...ReadOption) (CountResult, error) {
-	return c.CountByFilter(ctx, collection, "", options...)
-}
-
-// CountByFilter returns the number of live keys that match a CEL expression over attributes and key. Every key matches an empty one.
-func (c *Client) CountByFilter(ctx context.Context, collection, filter string, options ...ReadOption) (CountResult, error) {
-	response, err := runRead(ctx, c, collection, options, veclogv1.VeclogClient.Count, func(positions []string, consistency string) *veclogv1.CountRequest {
-		return &veclogv1.CountRequest{Collection: collection, Filter: filter, Positions: positions, Consistency: consistency}
-	})
-	return CountResult{RowCount: response.GetRowCount(), Position: response.GetPosition()}, err
 }
 
 // runRead calls method with the session's positions and adds the response's position to the session.

@@ -16,6 +16,12 @@ type ScanQuery struct {
 	// Cursor is the NextCursor of an earlier page, or empty for the first.
 	Cursor        string
 	IncludeVector bool
+	// OrderBy is an attribute. Rows ascend by its value, or descend with Descending, and then ascend by key. Rows without a
+	// string, number or boolean there come last.
+	OrderBy    string
+	Descending bool
+	// OutputAttributes names the attributes to return. Nil selects all, and any other empty slice none.
+	OutputAttributes []string
 }
 
 // ScanResult is one page of a scan. A page before the last can have fewer than Limit rows, or none.
@@ -26,7 +32,7 @@ type ScanResult struct {
 	Position   string `json:"position"`
 }
 
-// Scan returns one page. All pages together hold each key that lives throughout them once, in no meaningful order.
+// Scan returns one page. All pages together hold each key that lives throughout them once, unless a write changes its OrderBy value.
 func (c *Client) Scan(ctx context.Context, collection string, query ScanQuery, options ...ReadOption) (ScanResult, error) {
 	if err := checkCount("limit", query.Limit); err != nil {
 		return ScanResult{}, err
@@ -34,6 +40,7 @@ func (c *Client) Scan(ctx context.Context, collection string, query ScanQuery, o
 	response, err := runRead(accept16BitVectors(ctx), c, collection, options, veclogv1.VeclogClient.Scan, func(positions []string, consistency string) *veclogv1.ScanRequest {
 		return &veclogv1.ScanRequest{
 			Collection: collection, Filter: query.Filter, Limit: encodeOptionalCount(query.Limit), Cursor: query.Cursor,
+			OrderBy: query.OrderBy, Descending: query.Descending, OutputAttributes: query.OutputAttributes, OmitAttributes: selectsNoAttributes(query.OutputAttributes),
 			IncludeVector: query.IncludeVector, Positions: positions, Consistency: consistency,
 		}
 	})

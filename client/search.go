@@ -7,11 +7,18 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
 
-// Query describes a search. Exactly one of Vector and Key is required.
+// Query describes a search. It needs Vector, Key or Text. Vector and Key are exclusive.
 type Query struct {
 	Vector []float32
 	// Key searches with the vector of a stored row, which is itself a hit.
 	Key string
+	// Text has words to find in the collection's text index, ranked by BM25. With Vector or Key, the two rankings are fused.
+	// TextOperator is "or" (the default) for rows with any of the words, or "and" for rows with all.
+	Text, TextOperator string
+	// RankBy is a CEL number over distance, text_score and attributes. It reorders the best CandidateCount rows, or all matches with Exact.
+	RankBy string
+	// CandidateCount is the length of each ranking that is fused or reordered. Zero selects the default of 1,000.
+	CandidateCount int
 	// TopK is the maximum number of hits. Zero selects the default of 10.
 	TopK int
 	// Filter is a CEL expression over attributes and key, applied before top-k.
@@ -25,8 +32,8 @@ type Query struct {
 	// Offset is the number of hits to skip. Offset + TopK is at most 16,384. On a collection with an index, it needs PageToken or Exact.
 	Offset int
 	// PageToken is the NextPageToken of the previous page, which must have ended at Offset. The skipped hits are then exactly
-	// those that the earlier pages returned, even if the rows or the index have changed since. The collection, Vector, Key, Filter,
-	// MaxDistance, GroupBy and GroupSize must be those of that page.
+	// those that the earlier pages returned, even if the rows or the index have changed since. The collection and the fields that
+	// select, rank or group rows must be those of that page.
 	PageToken string
 	// GroupBy is an attribute, such as "shoot" or "camera.make". Of the rows with one value, only the nearest GroupSize
 	// are hits; zero selects 1. A row without a string, number or boolean there belongs to no group, and is not limited.
@@ -42,13 +49,16 @@ type Query struct {
 
 // Hit is one result of a search.
 type Hit struct {
-	Key        string         `json:"key"`
-	Distance   float32        `json:"distance"`
+	Key string `json:"key"`
+	// Distance is zero in a search by Text alone.
+	Distance float32 `json:"distance"`
+	// Score is set with Text or RankBy, except in a row for which RankBy fails.
+	Score      *float64       `json:"score,omitempty"`
 	Attributes map[string]any `json:"attributes,omitempty"`
 	Vector     []float32      `json:"vector,omitempty"`
 }
 
-// SearchResult holds hits ordered by distance, then by key, and the position token of the state that was read.
+// SearchResult holds hits ordered by descending score or by distance, then by key, and the position token of the state that was read.
 type SearchResult struct {
 	Hits     []Hit  `json:"hits"`
 	Position string `json:"position"`
@@ -112,14 +122,17 @@ func (c *Client) BatchSearch(ctx context.Context, collection string, queries []Q
 }
 
 func (q Query) checkCounts() error {
-	return cmp.Or(checkCount("top_k", q.TopK), checkCount("offset", q.Offset), checkCount("group_size", q.GroupSize))
+	return cmp.Or(checkCount("top_k", q.TopK), checkCount("offset", q.Offset), checkCount("group_size", q.GroupSize), checkCount("candidate_count", q.CandidateCount))
 }
 
 func (q Query) encode() *veclogv1.SearchRequest {
 	return &veclogv1.SearchRequest{
 		Vector: q.Vector, Key: q.Key, TopK: encodeOptionalCount(q.TopK), Filter: q.Filter, MaxDistance: q.MaxDistance,
+		Text: q.Text, TextOperator: q.TextOperator, RankBy: q.RankBy, CandidateCount: encodeOptionalCount(q.CandidateCount),
 		Exact: q.Exact, TargetRecall: encodeTargetRecall(q.TargetRecall),
 		Offset: uint32(q.Offset), PageToken: q.PageToken, GroupBy: q.GroupBy, GroupSize: encodeOptionalCount(q.GroupSize), IncludeVector: q.IncludeVector,
-		OutputAttributes: q.OutputAttributes, OmitAttributes: q.OutputAttributes != nil && len(q.OutputAttributes) == 0, Profile: q.Profile,
+		OutputAttributes: q.OutputAttributes, OmitAttributes: selectsNoAttributes(q.OutputAttributes), Profile: q.Profile,
 	}
 }
+
+func selectsNoAttributes(names []string) bool { return names != nil && len(names) == 0 }

@@ -101,7 +101,7 @@ func decodeHit(data []byte) (_ Hit, err error) {
 		err = message.UnmarshalVTUnsafe(data)
 		values = attributes.ToMap(attributes.FromMessage(&message))
 	}
-	return Hit{Key: message.Key, Distance: message.Distance, Attributes: values, Vector: decodeVector(&message)}, err
+	return Hit{Key: message.Key, Distance: message.Distance, Score: message.Score, Attributes: values, Vector: decodeVector(&message)}, err
 }
 
 func decodeProfile(call *veclogv1.QueryNodeProfile) QueryNodeProfile {

@@ -4217,9 +4217,19 @@ func (x *StreamedResult) GetRetryDelayMs() uint32 {
 type SearchRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	// Exactly one of vector and key is required.
+	// A search needs vector, key or text. vector and key are exclusive.
 	Vector []float32 `protobuf:"fixed32,2,rep,packed,name=vector,proto3" json:"vector,omitempty"`
 	Key    string    `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// Words to find in the attributes of the text index, ranked by BM25. They are never parsed as syntax.
+	// With vector or key, the two rankings are fused by reciprocal rank.
+	Text string `protobuf:"bytes,20,opt,name=text,proto3" json:"text,omitempty"`
+	// "or" (default) matches a row with any word of text, and "and" a row with all of them.
+	TextOperator string `protobuf:"bytes,21,opt,name=text_operator,json=textOperator,proto3" json:"text_operator,omitempty"`
+	// A CEL number over `distance`, `text_score` and `attributes`, with the functions log, exp, sqrt and pow. It is the score
+	// by which the best candidate_count rows are reordered, or all matches with exact.
+	RankBy string `protobuf:"bytes,22,opt,name=rank_by,json=rankBy,proto3" json:"rank_by,omitempty"`
+	// The length of each ranking that is fused or reordered: offset + top_k to 16,384; default 1,000.
+	CandidateCount *uint32 `protobuf:"varint,23,opt,name=candidate_count,json=candidateCount,proto3,oneof" json:"candidate_count,omitempty"`
 	// 1 to 16,384; default 10.
 	TopK *uint32 `protobuf:"varint,4,opt,name=top_k,json=topK,proto3,oneof" json:"top_k,omitempty"`
 	// CEL expression over `attributes` and `key`, applied before top-k.
@@ -4237,7 +4247,7 @@ type SearchRequest struct {
 	// Skips this many hits. offset + top_k is at most 16,384. On a collection with an index, it needs page_token or exact.
 	Offset uint32 `protobuf:"varint,11,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The next_page_token of the previous page, which must have ended at offset. The skipped hits are then exactly those that
-	// the earlier pages returned. The collection, vector, key, filter, max_distance, group_by and group_size must be those of that page.
+	// the earlier pages returned. The collection and the fields that select, rank or group rows must be those of that page.
 	PageToken string `protobuf:"bytes,18,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// An attribute, such as "shoot" or "camera.make". Of the rows with one value, only the nearest group_size are hits.
 	// A row without a string, number or boolean there belongs to no group, and is not limited.
@@ -4307,6 +4317,34 @@ func (x *SearchRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *SearchRequest) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetTextOperator() string {
+	if x != nil {
+		return x.TextOperator
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetRankBy() string {
+	if x != nil {
+		return x.RankBy
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetCandidateCount() uint32 {
+	if x != nil && x.CandidateCount != nil {
+		return *x.CandidateCount
+	}
+	return 0
 }
 
 func (x *SearchRequest) GetTopK() uint32 {
@@ -4422,10 +4460,13 @@ func (x *SearchRequest) GetExpectedId() string {
 }
 
 type Hit struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Distance   float32                `protobuf:"fixed32,2,opt,name=distance,proto3" json:"distance,omitempty"`
-	Attributes *structpb.Struct       `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Zero in a search by text alone.
+	Distance float32 `protobuf:"fixed32,2,opt,name=distance,proto3" json:"distance,omitempty"`
+	// Present only with text or rank_by. A row for which rank_by fails has none, and ranks last.
+	Score      *float64         `protobuf:"fixed64,8,opt,name=score,proto3,oneof" json:"score,omitempty"`
+	Attributes *structpb.Struct `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// For gRPC only. See Row.exact_integers.
 	ExactIntegers *structpb.Struct `protobuf:"bytes,4,opt,name=exact_integers,json=exactIntegers,proto3" json:"exact_integers,omitempty"`
 	// Present only with include_vector.
@@ -4481,6 +4522,13 @@ func (x *Hit) GetDistance() float32 {
 	return 0
 }
 
+func (x *Hit) GetScore() float64 {
+	if x != nil && x.Score != nil {
+		return *x.Score
+	}
+	return 0
+}
+
 func (x *Hit) GetAttributes() *structpb.Struct {
 	if x != nil {
 		return x.Attributes
@@ -4518,7 +4566,7 @@ func (x *Hit) GetBfloat16Vector() []byte {
 
 type SearchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ordered by distance, then by key.
+	// Ordered by descending score with text or rank_by, and otherwise by distance. Ties are ordered by key.
 	Hits     []*Hit `protobuf:"bytes,1,rep,name=hits,proto3" json:"hits,omitempty"`
 	Position string `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// False if the index was used, so that hits may omit a neighbor.
@@ -5021,8 +5069,16 @@ type ScanRequest struct {
 	ExpectedId string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	// For gRPC only: return the attributes in attributes_json, which some languages parse far faster than a Struct.
 	UseAttributesJson bool `protobuf:"varint,8,opt,name=use_attributes_json,json=useAttributesJson,proto3" json:"use_attributes_json,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// An attribute, such as "created" or "camera.make". Rows ascend by its value, then by key. Rows without a string, number
+	// or boolean there come last, also with descending. All pages need the same order_by and descending.
+	OrderBy string `protobuf:"bytes,9,opt,name=order_by,json=orderBy,proto3" json:"order_by,omitempty"`
+	// Reverses the order of the values. It needs order_by.
+	Descending bool `protobuf:"varint,10,opt,name=descending,proto3" json:"descending,omitempty"`
+	// As in SearchRequest.
+	OutputAttributes []string `protobuf:"bytes,11,rep,name=output_attributes,json=outputAttributes,proto3" json:"output_attributes,omitempty"`
+	OmitAttributes   bool     `protobuf:"varint,12,opt,name=omit_attributes,json=omitAttributes,proto3" json:"omit_attributes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -5118,9 +5174,37 @@ func (x *ScanRequest) GetUseAttributesJson() bool {
 	return false
 }
 
+func (x *ScanRequest) GetOrderBy() string {
+	if x != nil {
+		return x.OrderBy
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetDescending() bool {
+	if x != nil {
+		return x.Descending
+	}
+	return false
+}
+
+func (x *ScanRequest) GetOutputAttributes() []string {
+	if x != nil {
+		return x.OutputAttributes
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetOmitAttributes() bool {
+	if x != nil {
+		return x.OmitAttributes
+	}
+	return false
+}
+
 type ScanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In no meaningful order. A page before the last can have fewer than limit rows, or none.
+	// In no meaningful order without order_by. A page before the last can have fewer than limit rows, or none.
 	Rows []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Empty on the last page. It does not expire, and every gateway accepts it.
 	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
@@ -5197,7 +5281,14 @@ type CountRequest struct {
 	// CEL expression over `attributes` and `key`. Empty matches every row.
 	Filter string `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection, or a target of the alias, has this ID.
-	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	ExpectedId string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// Counts only the rows that a search with this text and text_operator matches.
+	Text         string `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	TextOperator string `protobuf:"bytes,6,opt,name=text_operator,json=textOperator,proto3" json:"text_operator,omitempty"`
+	// Up to 16 attributes, such as "license" or "camera.make", whose values are counted among the matching rows.
+	Facets []string `protobuf:"bytes,7,rep,name=facets,proto3" json:"facets,omitempty"`
+	// The most values of each facet: 1 to 1,000; default 20. It needs facets.
+	FacetLimit    *uint32 `protobuf:"varint,8,opt,name=facet_limit,json=facetLimit,proto3,oneof" json:"facet_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5267,10 +5358,40 @@ func (x *CountRequest) GetExpectedId() string {
 	return ""
 }
 
+func (x *CountRequest) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *CountRequest) GetTextOperator() string {
+	if x != nil {
+		return x.TextOperator
+	}
+	return ""
+}
+
+func (x *CountRequest) GetFacets() []string {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+func (x *CountRequest) GetFacetLimit() uint32 {
+	if x != nil && x.FacetLimit != nil {
+		return *x.FacetLimit
+	}
+	return 0
+}
+
 type CountResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RowCount      uint64                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	Position      string                 `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RowCount uint64                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	Position string                 `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// In the order of the request.
+	Facets        []*Facet `protobuf:"bytes,3,rep,name=facets,proto3" json:"facets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5319,6 +5440,129 @@ func (x *CountResponse) GetPosition() string {
 	return ""
 }
 
+func (x *CountResponse) GetFacets() []*Facet {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+type Facet struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Attribute string                 `protobuf:"bytes,1,opt,name=attribute,proto3" json:"attribute,omitempty"`
+	// The most frequent first. Ties ascend by value.
+	Values        []*FacetValue `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Facet) Reset() {
+	*x = Facet{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Facet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Facet) ProtoMessage() {}
+
+func (x *Facet) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Facet.ProtoReflect.Descriptor instead.
+func (*Facet) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *Facet) GetAttribute() string {
+	if x != nil {
+		return x.Attribute
+	}
+	return ""
+}
+
+func (x *Facet) GetValues() []*FacetValue {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+type FacetValue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A string, a number or a boolean.
+	Value *structpb.Value `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// The exact number of matching rows that have value, or a list with it.
+	RowCount uint64 `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// For gRPC only: value as a decimal string, if it is an integer beyond 2^53. See Row.exact_integers.
+	ExactInteger  string `protobuf:"bytes,3,opt,name=exact_integer,json=exactInteger,proto3" json:"exact_integer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FacetValue) Reset() {
+	*x = FacetValue{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FacetValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FacetValue) ProtoMessage() {}
+
+func (x *FacetValue) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
+func (*FacetValue) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *FacetValue) GetValue() *structpb.Value {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *FacetValue) GetRowCount() uint64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *FacetValue) GetExactInteger() string {
+	if x != nil {
+		return x.ExactInteger
+	}
+	return ""
+}
+
 type ExportShardRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Collection  string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -5333,7 +5577,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5345,7 +5589,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5358,7 +5602,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -5407,7 +5651,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5419,7 +5663,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5432,7 +5676,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -5458,7 +5702,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5470,7 +5714,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5483,7 +5727,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -5502,7 +5746,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5514,7 +5758,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5527,7 +5771,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -5546,7 +5790,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5558,7 +5802,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5571,7 +5815,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -5598,7 +5842,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5610,7 +5854,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5623,7 +5867,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -5684,7 +5928,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5696,7 +5940,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5709,7 +5953,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -5729,7 +5973,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5741,7 +5985,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5754,7 +5998,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -5781,7 +6025,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5793,7 +6037,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5806,7 +6050,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -5846,7 +6090,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5858,7 +6102,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5871,7 +6115,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -5940,7 +6184,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5952,7 +6196,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5965,7 +6209,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *GetStatusRequest) GetSelection() *StatusSelection {
@@ -5988,7 +6232,7 @@ type StatusSelection struct {
 
 func (x *StatusSelection) Reset() {
 	*x = StatusSelection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6000,7 +6244,7 @@ func (x *StatusSelection) String() string {
 func (*StatusSelection) ProtoMessage() {}
 
 func (x *StatusSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6013,7 +6257,7 @@ func (x *StatusSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusSelection.ProtoReflect.Descriptor instead.
 func (*StatusSelection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *StatusSelection) GetCollectionName() string {
@@ -6047,7 +6291,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6059,7 +6303,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6072,7 +6316,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -6132,7 +6376,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6144,7 +6388,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6157,7 +6401,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -6217,7 +6461,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6229,7 +6473,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6242,7 +6486,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -6354,7 +6598,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6366,7 +6610,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6379,7 +6623,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -6440,7 +6684,7 @@ type CallCounters struct {
 
 func (x *CallCounters) Reset() {
 	*x = CallCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6452,7 +6696,7 @@ func (x *CallCounters) String() string {
 func (*CallCounters) ProtoMessage() {}
 
 func (x *CallCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6465,7 +6709,7 @@ func (x *CallCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallCounters.ProtoReflect.Descriptor instead.
 func (*CallCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *CallCounters) GetMethod() string {
@@ -6532,7 +6776,7 @@ type ErrorCounter struct {
 
 func (x *ErrorCounter) Reset() {
 	*x = ErrorCounter{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6544,7 +6788,7 @@ func (x *ErrorCounter) String() string {
 func (*ErrorCounter) ProtoMessage() {}
 
 func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6557,7 +6801,7 @@ func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorCounter.ProtoReflect.Descriptor instead.
 func (*ErrorCounter) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ErrorCounter) GetCode() string {
@@ -6599,7 +6843,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6611,7 +6855,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6624,7 +6868,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -6658,7 +6902,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6670,7 +6914,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6683,7 +6927,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -6760,7 +7004,7 @@ type CollectionSummary struct {
 
 func (x *CollectionSummary) Reset() {
 	*x = CollectionSummary{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6772,7 +7016,7 @@ func (x *CollectionSummary) String() string {
 func (*CollectionSummary) ProtoMessage() {}
 
 func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6785,7 +7029,7 @@ func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSummary.ProtoReflect.Descriptor instead.
 func (*CollectionSummary) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *CollectionSummary) GetState() string {
@@ -6878,7 +7122,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6890,7 +7134,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6903,7 +7147,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ShardMap) GetStates() []uint32 {
@@ -6941,7 +7185,7 @@ type ShardDetail struct {
 
 func (x *ShardDetail) Reset() {
 	*x = ShardDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6953,7 +7197,7 @@ func (x *ShardDetail) String() string {
 func (*ShardDetail) ProtoMessage() {}
 
 func (x *ShardDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6966,7 +7210,7 @@ func (x *ShardDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDetail.ProtoReflect.Descriptor instead.
 func (*ShardDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ShardDetail) GetStatus() *ShardStatus {
@@ -7015,7 +7259,7 @@ type ShardReplica struct {
 
 func (x *ShardReplica) Reset() {
 	*x = ShardReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7027,7 +7271,7 @@ func (x *ShardReplica) String() string {
 func (*ShardReplica) ProtoMessage() {}
 
 func (x *ShardReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7040,7 +7284,7 @@ func (x *ShardReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
 func (*ShardReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ShardReplica) GetNode() string {
@@ -7111,7 +7355,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7123,7 +7367,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7136,7 +7380,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -7244,7 +7488,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7256,7 +7500,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7269,7 +7513,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -7685,47 +7929,54 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\bresponse\x18\x02 \x01(\v2\x18.veclog.v1.WriteResponseR\bresponse\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12,\n" +
 	"\x05error\x18\x04 \x01(\v2\x16.veclog.v1.ErrorDetailR\x05error\x12$\n" +
-	"\x0eretry_delay_ms\x18\x05 \x01(\rR\fretryDelayMs\"\x9d\x05\n" +
+	"\x0eretry_delay_ms\x18\x05 \x01(\rR\fretryDelayMs\"\xb1\x06\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
-	"\x05top_k\x18\x04 \x01(\rH\x00R\x04topK\x88\x01\x01\x12\x16\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x12\n" +
+	"\x04text\x18\x14 \x01(\tR\x04text\x12#\n" +
+	"\rtext_operator\x18\x15 \x01(\tR\ftextOperator\x12\x17\n" +
+	"\arank_by\x18\x16 \x01(\tR\x06rankBy\x12,\n" +
+	"\x0fcandidate_count\x18\x17 \x01(\rH\x00R\x0ecandidateCount\x88\x01\x01\x12\x18\n" +
+	"\x05top_k\x18\x04 \x01(\rH\x01R\x04topK\x88\x01\x01\x12\x16\n" +
 	"\x06filter\x18\x05 \x01(\tR\x06filter\x12&\n" +
-	"\fmax_distance\x18\x06 \x01(\x02H\x01R\vmaxDistance\x88\x01\x01\x12\x1c\n" +
+	"\fmax_distance\x18\x06 \x01(\x02H\x02R\vmaxDistance\x88\x01\x01\x12\x1c\n" +
 	"\tpositions\x18\a \x03(\tR\tpositions\x12 \n" +
 	"\vconsistency\x18\b \x01(\tR\vconsistency\x12\x14\n" +
 	"\x05exact\x18\t \x01(\bR\x05exact\x12(\n" +
 	"\rtarget_recall\x18\n" +
-	" \x01(\x01H\x02R\ftargetRecall\x88\x01\x01\x12\x16\n" +
+	" \x01(\x01H\x03R\ftargetRecall\x88\x01\x01\x12\x16\n" +
 	"\x06offset\x18\v \x01(\rR\x06offset\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x12 \x01(\tR\tpageToken\x12\x19\n" +
 	"\bgroup_by\x18\f \x01(\tR\agroupBy\x12\"\n" +
 	"\n" +
-	"group_size\x18\r \x01(\rH\x03R\tgroupSize\x88\x01\x01\x12%\n" +
+	"group_size\x18\r \x01(\rH\x04R\tgroupSize\x88\x01\x01\x12%\n" +
 	"\x0einclude_vector\x18\x0e \x01(\bR\rincludeVector\x12+\n" +
 	"\x11output_attributes\x18\x10 \x03(\tR\x10outputAttributes\x12'\n" +
 	"\x0fomit_attributes\x18\x11 \x01(\bR\x0eomitAttributes\x12\x18\n" +
 	"\aprofile\x18\x13 \x01(\bR\aprofile\x12\x1f\n" +
 	"\vexpected_id\x18\x0f \x01(\tR\n" +
-	"expectedIdB\b\n" +
+	"expectedIdB\x12\n" +
+	"\x10_candidate_countB\b\n" +
 	"\x06_top_kB\x0f\n" +
 	"\r_max_distanceB\x10\n" +
 	"\x0e_target_recallB\r\n" +
-	"\v_group_size\"\x94\x02\n" +
+	"\v_group_size\"\xb9\x02\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
-	"\bdistance\x18\x02 \x01(\x02R\bdistance\x127\n" +
+	"\bdistance\x18\x02 \x01(\x02R\bdistance\x12\x19\n" +
+	"\x05score\x18\b \x01(\x01H\x00R\x05score\x88\x01\x01\x127\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\v2\x17.google.protobuf.StructR\n" +
 	"attributes\x12>\n" +
 	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\x12\x16\n" +
 	"\x06vector\x18\x05 \x03(\x02R\x06vector\x12%\n" +
 	"\x0efloat16_vector\x18\x06 \x01(\fR\rfloat16Vector\x12'\n" +
-	"\x0fbfloat16_vector\x18\a \x01(\fR\x0ebfloat16Vector\"\xc5\x01\n" +
+	"\x0fbfloat16_vector\x18\a \x01(\fR\x0ebfloat16VectorB\b\n" +
+	"\x06_score\"\xc5\x01\n" +
 	"\x0eSearchResponse\x12\"\n" +
 	"\x04hits\x18\x01 \x03(\v2\x0e.veclog.v1.HitR\x04hits\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\x12\x14\n" +
@@ -7774,7 +8025,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"expectedId\"M\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.veclog.v1.RowR\x04rows\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\tR\bposition\"\xba\x02\n" +
+	"\bposition\x18\x02 \x01(\tR\bposition\"\xcb\x03\n" +
 	"\vScanRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -7787,14 +8038,21 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vconsistency\x18\a \x01(\tR\vconsistency\x12\x1f\n" +
 	"\vexpected_id\x18\x0f \x01(\tR\n" +
 	"expectedId\x12.\n" +
-	"\x13use_attributes_json\x18\b \x01(\bR\x11useAttributesJsonB\b\n" +
+	"\x13use_attributes_json\x18\b \x01(\bR\x11useAttributesJson\x12\x19\n" +
+	"\border_by\x18\t \x01(\tR\aorderBy\x12\x1e\n" +
+	"\n" +
+	"descending\x18\n" +
+	" \x01(\bR\n" +
+	"descending\x12+\n" +
+	"\x11output_attributes\x18\v \x03(\tR\x10outputAttributes\x12'\n" +
+	"\x0fomit_attributes\x18\f \x01(\bR\x0eomitAttributesB\b\n" +
 	"\x06_limit\"\x98\x01\n" +
 	"\fScanResponse\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.veclog.v1.RowR\x04rows\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\tR\bposition\x12'\n" +
-	"\x0fattributes_json\x18\x04 \x01(\fR\x0eattributesJson\"\xa7\x01\n" +
+	"\x0fattributes_json\x18\x04 \x01(\fR\x0eattributesJson\"\xae\x02\n" +
 	"\fCountRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -7803,10 +8061,25 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vconsistency\x18\x03 \x01(\tR\vconsistency\x12\x16\n" +
 	"\x06filter\x18\x04 \x01(\tR\x06filter\x12\x1f\n" +
 	"\vexpected_id\x18\x0f \x01(\tR\n" +
-	"expectedId\"H\n" +
+	"expectedId\x12\x12\n" +
+	"\x04text\x18\x05 \x01(\tR\x04text\x12#\n" +
+	"\rtext_operator\x18\x06 \x01(\tR\ftextOperator\x12\x16\n" +
+	"\x06facets\x18\a \x03(\tR\x06facets\x12$\n" +
+	"\vfacet_limit\x18\b \x01(\rH\x00R\n" +
+	"facetLimit\x88\x01\x01B\x0e\n" +
+	"\f_facet_limit\"r\n" +
 	"\rCountResponse\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\x04R\browCount\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\tR\bposition\"\xab\x01\n" +
+	"\bposition\x18\x02 \x01(\tR\bposition\x12(\n" +
+	"\x06facets\x18\x03 \x03(\v2\x10.veclog.v1.FacetR\x06facets\"T\n" +
+	"\x05Facet\x12\x1c\n" +
+	"\tattribute\x18\x01 \x01(\tR\tattribute\x12-\n" +
+	"\x06values\x18\x02 \x03(\v2\x15.veclog.v1.FacetValueR\x06values\"|\n" +
+	"\n" +
+	"FacetValue\x12,\n" +
+	"\x05value\x18\x01 \x01(\v2\x16.google.protobuf.ValueR\x05value\x12\x1b\n" +
+	"\trow_count\x18\x02 \x01(\x04R\browCount\x12#\n" +
+	"\rexact_integer\x18\x03 \x01(\tR\fexactInteger\"\xab\x01\n" +
 	"\x12ExportShardRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -8050,7 +8323,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 111)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 113)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*Snapshot)(nil),                    // 0: veclog.v1.Snapshot
 	(*CreateSnapshotRequest)(nil),       // 1: veclog.v1.CreateSnapshotRequest
@@ -8133,68 +8406,71 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*ScanResponse)(nil),                // 78: veclog.v1.ScanResponse
 	(*CountRequest)(nil),                // 79: veclog.v1.CountRequest
 	(*CountResponse)(nil),               // 80: veclog.v1.CountResponse
-	(*ExportShardRequest)(nil),          // 81: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),         // 82: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),                // 83: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),               // 84: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),           // 85: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                       // 86: veclog.v1.Shard
-	(*ListShardsResponse)(nil),          // 87: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),              // 88: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),             // 89: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                  // 90: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),            // 91: veclog.v1.GetStatusRequest
-	(*StatusSelection)(nil),             // 92: veclog.v1.StatusSelection
-	(*GetStatusResponse)(nil),           // 93: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                     // 94: veclog.v1.Problem
-	(*NodeStatus)(nil),                  // 95: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),             // 96: veclog.v1.GatewayCounters
-	(*CallCounters)(nil),                // 97: veclog.v1.CallCounters
-	(*ErrorCounter)(nil),                // 98: veclog.v1.ErrorCounter
-	(*LatencyBucket)(nil),               // 99: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),            // 100: veclog.v1.CollectionStatus
-	(*CollectionSummary)(nil),           // 101: veclog.v1.CollectionSummary
-	(*ShardMap)(nil),                    // 102: veclog.v1.ShardMap
-	(*ShardDetail)(nil),                 // 103: veclog.v1.ShardDetail
-	(*ShardReplica)(nil),                // 104: veclog.v1.ShardReplica
-	(*ShardStatus)(nil),                 // 105: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),                 // 106: veclog.v1.ErrorDetail
-	nil,                                 // 107: veclog.v1.ImportRecord.AttributeTypesEntry
-	nil,                                 // 108: veclog.v1.Collection.AttributeTypesEntry
-	nil,                                 // 109: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	nil,                                 // 110: veclog.v1.Index.RecallByKindEntry
-	(*timestamppb.Timestamp)(nil),       // 111: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 112: google.protobuf.Duration
-	(*structpb.Struct)(nil),             // 113: google.protobuf.Struct
+	(*Facet)(nil),                       // 81: veclog.v1.Facet
+	(*FacetValue)(nil),                  // 82: veclog.v1.FacetValue
+	(*ExportShardRequest)(nil),          // 83: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),         // 84: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),                // 85: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),               // 86: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),           // 87: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                       // 88: veclog.v1.Shard
+	(*ListShardsResponse)(nil),          // 89: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),              // 90: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),             // 91: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                  // 92: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),            // 93: veclog.v1.GetStatusRequest
+	(*StatusSelection)(nil),             // 94: veclog.v1.StatusSelection
+	(*GetStatusResponse)(nil),           // 95: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                     // 96: veclog.v1.Problem
+	(*NodeStatus)(nil),                  // 97: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),             // 98: veclog.v1.GatewayCounters
+	(*CallCounters)(nil),                // 99: veclog.v1.CallCounters
+	(*ErrorCounter)(nil),                // 100: veclog.v1.ErrorCounter
+	(*LatencyBucket)(nil),               // 101: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),            // 102: veclog.v1.CollectionStatus
+	(*CollectionSummary)(nil),           // 103: veclog.v1.CollectionSummary
+	(*ShardMap)(nil),                    // 104: veclog.v1.ShardMap
+	(*ShardDetail)(nil),                 // 105: veclog.v1.ShardDetail
+	(*ShardReplica)(nil),                // 106: veclog.v1.ShardReplica
+	(*ShardStatus)(nil),                 // 107: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),                 // 108: veclog.v1.ErrorDetail
+	nil,                                 // 109: veclog.v1.ImportRecord.AttributeTypesEntry
+	nil,                                 // 110: veclog.v1.Collection.AttributeTypesEntry
+	nil,                                 // 111: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	nil,                                 // 112: veclog.v1.Index.RecallByKindEntry
+	(*timestamppb.Timestamp)(nil),       // 113: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 114: google.protobuf.Duration
+	(*structpb.Struct)(nil),             // 115: google.protobuf.Struct
+	(*structpb.Value)(nil),              // 116: google.protobuf.Value
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	111, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	111, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	112, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	112, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	112, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	113, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	113, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	114, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	114, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	114, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
 	0,   // 5: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
 	2,   // 6: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
 	2,   // 7: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
 	31,  // 8: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	107, // 9: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
+	109, // 9: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
 	26,  // 10: veclog.v1.RecordImportRequest.record:type_name -> veclog.v1.ImportRecord
 	26,  // 11: veclog.v1.RecordImportResponse.records:type_name -> veclog.v1.ImportRecord
-	112, // 12: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	108, // 13: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
-	112, // 14: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	109, // 15: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	114, // 12: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	110, // 13: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
+	114, // 14: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	111, // 15: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
 	31,  // 16: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	110, // 17: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
+	112, // 17: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
 	44,  // 18: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	113, // 19: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	113, // 20: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	115, // 19: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	115, // 20: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
 	56,  // 21: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
 	52,  // 22: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
 	53,  // 23: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
 	56,  // 24: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	113, // 25: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	113, // 26: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	115, // 25: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	115, // 26: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
 	60,  // 27: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
 	53,  // 28: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
 	56,  // 29: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
@@ -8204,127 +8480,130 @@ var file_api_veclogv1_veclog_proto_depIdxs = []int32{
 	66,  // 33: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
 	68,  // 34: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
 	64,  // 35: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	106, // 36: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	113, // 37: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	113, // 38: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	108, // 36: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	115, // 37: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	115, // 38: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
 	70,  // 39: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
 	72,  // 40: veclog.v1.SearchResponse.profile:type_name -> veclog.v1.QueryNodeProfile
 	69,  // 41: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
 	71,  // 42: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
 	52,  // 43: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
 	52,  // 44: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
-	52,  // 45: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	86,  // 46: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	105, // 47: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	90,  // 48: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	92,  // 49: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
-	95,  // 50: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	100, // 51: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	94,  // 52: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	96,  // 53: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	99,  // 54: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	99,  // 55: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	97,  // 56: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
-	98,  // 57: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
-	31,  // 58: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	105, // 59: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	101, // 60: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
-	40,  // 61: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
-	102, // 62: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
-	103, // 63: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
-	105, // 64: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
-	104, // 65: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
-	56,  // 66: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
-	41,  // 67: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
-	32,  // 68: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	38,  // 69: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
-	33,  // 70: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	35,  // 71: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	36,  // 72: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	45,  // 73: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	46,  // 74: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	48,  // 75: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	59,  // 76: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	61,  // 77: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	62,  // 78: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	65,  // 79: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	54,  // 80: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
-	57,  // 81: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	69,  // 82: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	73,  // 83: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
-	75,  // 84: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	77,  // 85: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	79,  // 86: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	81,  // 87: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	83,  // 88: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	42,  // 89: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	43,  // 90: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	50,  // 91: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	85,  // 92: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	88,  // 93: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	91,  // 94: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	29,  // 95: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,   // 96: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	3,   // 97: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	5,   // 98: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	7,   // 99: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	9,   // 100: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	10,  // 101: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	12,  // 102: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	14,  // 103: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
-	16,  // 104: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	18,  // 105: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	20,  // 106: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	22,  // 107: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	24,  // 108: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	27,  // 109: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
-	31,  // 110: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	39,  // 111: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
-	34,  // 112: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	31,  // 113: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	37,  // 114: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	44,  // 115: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	47,  // 116: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	49,  // 117: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	64,  // 118: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	64,  // 119: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	64,  // 120: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	67,  // 121: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	55,  // 122: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
-	58,  // 123: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	71,  // 124: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	74,  // 125: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
-	76,  // 126: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	78,  // 127: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	80,  // 128: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	82,  // 129: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	84,  // 130: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	40,  // 131: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	40,  // 132: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	51,  // 133: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	87,  // 134: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	89,  // 135: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	93,  // 136: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	30,  // 137: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,   // 138: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	4,   // 139: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	6,   // 140: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	8,   // 141: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	11,  // 142: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	11,  // 143: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	13,  // 144: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	15,  // 145: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
-	17,  // 146: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	19,  // 147: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	21,  // 148: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	23,  // 149: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	25,  // 150: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	28,  // 151: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
-	110, // [110:152] is the sub-list for method output_type
-	68,  // [68:110] is the sub-list for method input_type
-	68,  // [68:68] is the sub-list for extension type_name
-	68,  // [68:68] is the sub-list for extension extendee
-	0,   // [0:68] is the sub-list for field type_name
+	81,  // 45: veclog.v1.CountResponse.facets:type_name -> veclog.v1.Facet
+	82,  // 46: veclog.v1.Facet.values:type_name -> veclog.v1.FacetValue
+	116, // 47: veclog.v1.FacetValue.value:type_name -> google.protobuf.Value
+	52,  // 48: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	88,  // 49: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	107, // 50: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	92,  // 51: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	94,  // 52: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	97,  // 53: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	102, // 54: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	96,  // 55: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	98,  // 56: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	101, // 57: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	101, // 58: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	99,  // 59: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	100, // 60: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	31,  // 61: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	107, // 62: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	103, // 63: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	40,  // 64: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
+	104, // 65: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	105, // 66: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	107, // 67: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	106, // 68: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	56,  // 69: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
+	41,  // 70: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
+	32,  // 71: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	38,  // 72: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
+	33,  // 73: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	35,  // 74: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	36,  // 75: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	45,  // 76: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	46,  // 77: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	48,  // 78: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	59,  // 79: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	61,  // 80: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	62,  // 81: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	65,  // 82: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	54,  // 83: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
+	57,  // 84: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	69,  // 85: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	73,  // 86: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
+	75,  // 87: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	77,  // 88: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	79,  // 89: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	83,  // 90: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	85,  // 91: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	42,  // 92: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	43,  // 93: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	50,  // 94: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	87,  // 95: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	90,  // 96: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	93,  // 97: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	29,  // 98: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,   // 99: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	3,   // 100: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	5,   // 101: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	7,   // 102: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	9,   // 103: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	10,  // 104: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	12,  // 105: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	14,  // 106: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
+	16,  // 107: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	18,  // 108: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	20,  // 109: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	22,  // 110: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	24,  // 111: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	27,  // 112: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
+	31,  // 113: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	39,  // 114: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
+	34,  // 115: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	31,  // 116: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	37,  // 117: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	44,  // 118: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	47,  // 119: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	49,  // 120: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	64,  // 121: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	64,  // 122: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	64,  // 123: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	67,  // 124: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	55,  // 125: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
+	58,  // 126: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	71,  // 127: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	74,  // 128: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
+	76,  // 129: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	78,  // 130: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	80,  // 131: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	84,  // 132: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	86,  // 133: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	40,  // 134: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	40,  // 135: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	51,  // 136: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	89,  // 137: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	91,  // 138: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	95,  // 139: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	30,  // 140: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,   // 141: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	4,   // 142: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	6,   // 143: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	8,   // 144: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	11,  // 145: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	11,  // 146: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	13,  // 147: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	15,  // 148: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
+	17,  // 149: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	19,  // 150: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	21,  // 151: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	23,  // 152: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	25,  // 153: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	28,  // 154: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
+	113, // [113:155] is the sub-list for method output_type
+	71,  // [71:113] is the sub-list for method input_type
+	71,  // [71:71] is the sub-list for extension type_name
+	71,  // [71:71] is the sub-list for extension extendee
+	0,   // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -8335,16 +8614,18 @@ func file_api_veclogv1_veclog_proto_init() {
 	file_api_veclogv1_veclog_proto_msgTypes[32].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[42].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[69].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[70].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[77].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[92].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[104].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[79].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[94].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[106].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   111,
+			NumMessages:   113,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,6 +19,9 @@ const (
 	MaxBatchHitCount    = 65_536
 	// MaxOutputAttributeCount is the limit on the output_attributes of one search.
 	MaxOutputAttributeCount = 256
+	// MaxFacetCount is the limit on the facets of one count, and MaxFacetValueCount that on the returned values of each.
+	MaxFacetCount      = 16
+	MaxFacetValueCount = 1000
 	// MaxMessageSize is the limit on the bytes of a request and of a response.
 	MaxMessageSize = 64 << 20
 	// MaxSnapshotCount is the limit on the snapshots under one collection name. A schedule may keep half as many.

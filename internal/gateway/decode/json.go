@@ -171,7 +171,7 @@ func isAbsentFromBody(fields protoreflect.FieldDescriptors, name protoreflect.Na
 // IsGRPCOnly reports whether a field is absent from JSON.
 func IsGRPCOnly(name protoreflect.Name) bool {
 	switch name {
-	case ExactIntegersFieldName, "float16_vector", "bfloat16_vector", "use_attributes_json", "attributes_json":
+	case ExactIntegersFieldName, "exact_integer", "float16_vector", "bfloat16_vector", "use_attributes_json", "attributes_json":
 		return true
 	default:
 		return false
@@ -217,9 +217,9 @@ func (d *jsonDecoder) readField(message protoreflect.Message, field protoreflect
 		}
 		return err
 	})
-	if search, isSearch := message.Interface().(*veclogv1.SearchRequest); isSearch && field.Name() == "output_attributes" && list.Len() == 0 {
+	if field.Name() == "output_attributes" && list.Len() == 0 {
 		// Protobuf does not distinguish an empty list from an absent one, which selects all attributes.
-		search.OmitAttributes = true
+		message.Set(message.Descriptor().Fields().ByName("omit_attributes"), protoreflect.ValueOfBool(true))
 	}
 	return err
 }

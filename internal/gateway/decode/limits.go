@@ -35,6 +35,8 @@ func getElementLimit(field protoreflect.FieldDescriptor) int {
 		return limits.MaxBatchSearchCount
 	case "output_attributes":
 		return limits.MaxOutputAttributeCount
+	case "facets":
+		return limits.MaxFacetCount
 	case "positions":
 		return maxTokenCount
 	default:

@@ -105,8 +105,8 @@ func appendFields(data []byte, message protoreflect.Message, omittedName protore
 		if field.Name() == omittedName || decode.IsGRPCOnly(field.Name()) {
 			continue
 		}
-		// A hit has a vector only on request, and so has a search response its profile.
-		if field.IsList() && (message.Descriptor().Name() == "Hit" || field.Name() == "profile") && !message.Has(field) {
+		// A hit has a vector and a score only on request, and so has a search response its profile.
+		if (field.HasOptionalKeyword() || field.IsList() && (message.Descriptor().Name() == "Hit" || field.Name() == "profile")) && !message.Has(field) {
 			continue
 		}
 		data = append(append(append(appendSeparator(data, memberCount), '"'), field.Name()...), `":`...)
@@ -131,6 +131,8 @@ func appendValue(data []byte, message protoreflect.Message, field protoreflect.F
 		return append(data, ']'), nil
 	case kind == protoreflect.FloatKind:
 		return attributes.AppendJSONFloat(data, message.Get(field).Float(), 32), nil
+	case kind == protoreflect.DoubleKind:
+		return attributes.AppendJSONFloat(data, message.Get(field).Float(), 64), nil
 	case kind == protoreflect.StringKind || kind == protoreflect.Uint64Kind:
 		return jsontext.AppendQuote(data, message.Get(field).String())
 	default:

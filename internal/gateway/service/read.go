@@ -17,6 +17,9 @@ func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if err := refuseUnimplementedFields(request, "text", "text_operator", "facets", "facet_limit"); err != nil {
+		return nil, err
+	}
 	if request.Filter != "" {
 		if err := bindFilter(ctx, &request.Filter, route.Attributes); err != nil {
 			return nil, err

@@ -92,6 +92,9 @@ func (r *reader) scanRows(ctx context.Context, request *veclogv1.ScanRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	if err := refuseUnimplementedFields(request, "order_by", "descending", "output_attributes", "omit_attributes"); err != nil {
+		return nil, err
+	}
 	if request.Limit != nil && (*request.Limit < 1 || *request.Limit > limits.MaxRowCount) {
 		return nil, apierror.NewInvalid("limit: value is %d, expected 1 to %d", *request.Limit, limits.MaxRowCount)
 	}

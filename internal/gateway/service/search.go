@@ -153,6 +153,7 @@ func (r *reader) validateSearch(ctx context.Context, route *fanout.ReadRoute, re
 	// The token names the filter as the caller wrote it, so this precedes bindFilter.
 	earlierPages, tokenErr := decodePageToken(route.Schema.Id, request)
 	return validSearch{SearchRequest: request, earlierPages: earlierPages}, cmp.Or(
+		refuseUnimplementedFields(request, "text", "text_operator", "rank_by", "candidate_count"),
 		validateHitRange(request), validateQueryVector(route, request), bindFilter(ctx, &request.Filter, route.Attributes), validateTargetRecall(request.TargetRecall),
 		validateGrouping(request, route.Attributes), validateOutputAttributes(request, route.Attributes), tokenErr, r.validateOffset(route, request))
 }

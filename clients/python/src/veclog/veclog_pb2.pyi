@@ -703,10 +703,14 @@ class StreamedResult(_message.Message):
     def __init__(self, id: _Optional[int] = ..., response: _Optional[_Union[WriteResponse, _Mapping]] = ..., code: _Optional[int] = ..., error: _Optional[_Union[ErrorDetail, _Mapping]] = ..., retry_delay_ms: _Optional[int] = ...) -> None: ...
 
 class SearchRequest(_message.Message):
-    __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency", "exact", "target_recall", "offset", "page_token", "group_by", "group_size", "include_vector", "output_attributes", "omit_attributes", "profile", "expected_id")
+    __slots__ = ("collection", "vector", "key", "text", "text_operator", "rank_by", "candidate_count", "top_k", "filter", "max_distance", "positions", "consistency", "exact", "target_recall", "offset", "page_token", "group_by", "group_size", "include_vector", "output_attributes", "omit_attributes", "profile", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     VECTOR_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    TEXT_OPERATOR_FIELD_NUMBER: _ClassVar[int]
+    RANK_BY_FIELD_NUMBER: _ClassVar[int]
+    CANDIDATE_COUNT_FIELD_NUMBER: _ClassVar[int]
     TOP_K_FIELD_NUMBER: _ClassVar[int]
     FILTER_FIELD_NUMBER: _ClassVar[int]
     MAX_DISTANCE_FIELD_NUMBER: _ClassVar[int]
@@ -726,6 +730,10 @@ class SearchRequest(_message.Message):
     collection: str
     vector: _containers.RepeatedScalarFieldContainer[float]
     key: str
+    text: str
+    text_operator: str
+    rank_by: str
+    candidate_count: int
     top_k: int
     filter: str
     max_distance: float
@@ -742,12 +750,13 @@ class SearchRequest(_message.Message):
     omit_attributes: bool
     profile: bool
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., exact: bool = ..., target_recall: _Optional[float] = ..., offset: _Optional[int] = ..., page_token: _Optional[str] = ..., group_by: _Optional[str] = ..., group_size: _Optional[int] = ..., include_vector: bool = ..., output_attributes: _Optional[_Iterable[str]] = ..., omit_attributes: bool = ..., profile: bool = ..., expected_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., text: _Optional[str] = ..., text_operator: _Optional[str] = ..., rank_by: _Optional[str] = ..., candidate_count: _Optional[int] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., exact: bool = ..., target_recall: _Optional[float] = ..., offset: _Optional[int] = ..., page_token: _Optional[str] = ..., group_by: _Optional[str] = ..., group_size: _Optional[int] = ..., include_vector: bool = ..., output_attributes: _Optional[_Iterable[str]] = ..., omit_attributes: bool = ..., profile: bool = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class Hit(_message.Message):
-    __slots__ = ("key", "distance", "attributes", "exact_integers", "vector", "float16_vector", "bfloat16_vector")
+    __slots__ = ("key", "distance", "score", "attributes", "exact_integers", "vector", "float16_vector", "bfloat16_vector")
     KEY_FIELD_NUMBER: _ClassVar[int]
     DISTANCE_FIELD_NUMBER: _ClassVar[int]
+    SCORE_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
     EXACT_INTEGERS_FIELD_NUMBER: _ClassVar[int]
     VECTOR_FIELD_NUMBER: _ClassVar[int]
@@ -755,12 +764,13 @@ class Hit(_message.Message):
     BFLOAT16_VECTOR_FIELD_NUMBER: _ClassVar[int]
     key: str
     distance: float
+    score: float
     attributes: _struct_pb2.Struct
     exact_integers: _struct_pb2.Struct
     vector: _containers.RepeatedScalarFieldContainer[float]
     float16_vector: bytes
     bfloat16_vector: bytes
-    def __init__(self, key: _Optional[str] = ..., distance: _Optional[float] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., vector: _Optional[_Iterable[float]] = ..., float16_vector: _Optional[bytes] = ..., bfloat16_vector: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., distance: _Optional[float] = ..., score: _Optional[float] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., vector: _Optional[_Iterable[float]] = ..., float16_vector: _Optional[bytes] = ..., bfloat16_vector: _Optional[bytes] = ...) -> None: ...
 
 class SearchResponse(_message.Message):
     __slots__ = ("hits", "position", "exact", "next_page_token", "profile")
@@ -849,7 +859,7 @@ class GetResponse(_message.Message):
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., position: _Optional[str] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("collection", "filter", "limit", "cursor", "include_vector", "positions", "consistency", "expected_id", "use_attributes_json")
+    __slots__ = ("collection", "filter", "limit", "cursor", "include_vector", "positions", "consistency", "expected_id", "use_attributes_json", "order_by", "descending", "output_attributes", "omit_attributes")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     FILTER_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
@@ -859,6 +869,10 @@ class ScanRequest(_message.Message):
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     USE_ATTRIBUTES_JSON_FIELD_NUMBER: _ClassVar[int]
+    ORDER_BY_FIELD_NUMBER: _ClassVar[int]
+    DESCENDING_FIELD_NUMBER: _ClassVar[int]
+    OUTPUT_ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    OMIT_ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
     collection: str
     filter: str
     limit: int
@@ -868,7 +882,11 @@ class ScanRequest(_message.Message):
     consistency: str
     expected_id: str
     use_attributes_json: bool
-    def __init__(self, collection: _Optional[str] = ..., filter: _Optional[str] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., include_vector: bool = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., expected_id: _Optional[str] = ..., use_attributes_json: bool = ...) -> None: ...
+    order_by: str
+    descending: bool
+    output_attributes: _containers.RepeatedScalarFieldContainer[str]
+    omit_attributes: bool
+    def __init__(self, collection: _Optional[str] = ..., filter: _Optional[str] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., include_vector: bool = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., expected_id: _Optional[str] = ..., use_attributes_json: bool = ..., order_by: _Optional[str] = ..., descending: bool = ..., output_attributes: _Optional[_Iterable[str]] = ..., omit_attributes: bool = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ("rows", "next_cursor", "position", "attributes_json")
@@ -883,26 +901,54 @@ class ScanResponse(_message.Message):
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[str] = ..., attributes_json: _Optional[bytes] = ...) -> None: ...
 
 class CountRequest(_message.Message):
-    __slots__ = ("collection", "positions", "consistency", "filter", "expected_id")
+    __slots__ = ("collection", "positions", "consistency", "filter", "expected_id", "text", "text_operator", "facets", "facet_limit")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     POSITIONS_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
     FILTER_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    TEXT_OPERATOR_FIELD_NUMBER: _ClassVar[int]
+    FACETS_FIELD_NUMBER: _ClassVar[int]
+    FACET_LIMIT_FIELD_NUMBER: _ClassVar[int]
     collection: str
     positions: _containers.RepeatedScalarFieldContainer[str]
     consistency: str
     filter: str
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., filter: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
+    text: str
+    text_operator: str
+    facets: _containers.RepeatedScalarFieldContainer[str]
+    facet_limit: int
+    def __init__(self, collection: _Optional[str] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., filter: _Optional[str] = ..., expected_id: _Optional[str] = ..., text: _Optional[str] = ..., text_operator: _Optional[str] = ..., facets: _Optional[_Iterable[str]] = ..., facet_limit: _Optional[int] = ...) -> None: ...
 
 class CountResponse(_message.Message):
-    __slots__ = ("row_count", "position")
+    __slots__ = ("row_count", "position", "facets")
     ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
+    FACETS_FIELD_NUMBER: _ClassVar[int]
     row_count: int
     position: str
-    def __init__(self, row_count: _Optional[int] = ..., position: _Optional[str] = ...) -> None: ...
+    facets: _containers.RepeatedCompositeFieldContainer[Facet]
+    def __init__(self, row_count: _Optional[int] = ..., position: _Optional[str] = ..., facets: _Optional[_Iterable[_Union[Facet, _Mapping]]] = ...) -> None: ...
+
+class Facet(_message.Message):
+    __slots__ = ("attribute", "values")
+    ATTRIBUTE_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    attribute: str
+    values: _containers.RepeatedCompositeFieldContainer[FacetValue]
+    def __init__(self, attribute: _Optional[str] = ..., values: _Optional[_Iterable[_Union[FacetValue, _Mapping]]] = ...) -> None: ...
+
+class FacetValue(_message.Message):
+    __slots__ = ("value", "row_count", "exact_integer")
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    EXACT_INTEGER_FIELD_NUMBER: _ClassVar[int]
+    value: _struct_pb2.Value
+    row_count: int
+    exact_integer: str
+    def __init__(self, value: _Optional[_Union[_struct_pb2.Value, _Mapping]] = ..., row_count: _Optional[int] = ..., exact_integer: _Optional[str] = ...) -> None: ...
 
 class ExportShardRequest(_message.Message):
     __slots__ = ("collection", "shard", "positions", "consistency", "expected_id")

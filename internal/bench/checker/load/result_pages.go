@@ -46,7 +46,7 @@ func (w *catalogueWorker) checkPageBatch(ctx context.Context, pages []checker.Pa
 	for index, result := range results {
 		var hits []checker.PageHit
 		for _, hit := range result.Hits {
-			hits = append(hits, checker.PageHit(hit))
+			hits = append(hits, checker.PageHit{Key: hit.Key, Distance: hit.Distance, Attributes: hit.Attributes, Vector: hit.Vector})
 		}
 		w.model.CheckPage(pages[index], hits)
 		pages[index].Offset += pages[index].TopK

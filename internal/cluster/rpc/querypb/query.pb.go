@@ -583,7 +583,9 @@ type Hit struct {
 	// With group_by: the termquery.Term of the row's value, or empty if the row belongs to no group.
 	Group []byte `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
 	// With is_background: the row's position in its shard.
-	Position      uint64 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
+	// As in veclog.v1.Hit, or zero.
+	Score         float64 `protobuf:"fixed64,8,opt,name=score,proto3" json:"score,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +658,13 @@ func (x *Hit) GetGroup() []byte {
 func (x *Hit) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *Hit) GetScore() float64 {
+	if x != nil {
+		return x.Score
 	}
 	return 0
 }
@@ -2349,7 +2358,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\ris_background\x18\x14 \x01(\bR\fisBackground\x12\x10\n" +
 	"\x03key\x18\x15 \x01(\tR\x03key\x12#\n" +
 	"\rpacked_vector\x18\x16 \x01(\fR\fpackedVectorB\x0f\n" +
-	"\r_max_distance\"\xa3\x01\n" +
+	"\r_max_distance\"\xb9\x01\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\bdistance\x18\x02 \x01(\x02R\bdistance\x12\x1e\n" +
@@ -2358,7 +2367,8 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"attributes\x12\x16\n" +
 	"\x06vector\x18\x04 \x01(\fR\x06vector\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\fR\x05group\x12\x1a\n" +
-	"\bposition\x18\a \x01(\x04R\bpositionJ\x04\b\x06\x10\a\"\xa3\x02\n" +
+	"\bposition\x18\a \x01(\x04R\bposition\x12\x14\n" +
+	"\x05score\x18\b \x01(\x01R\x05scoreJ\x04\b\x06\x10\a\"\xa3\x02\n" +
 	"\x0eSearchResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
 	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\x12%\n" +
