@@ -3,7 +3,7 @@ package record
 import "math"
 
 // Kind tells a write of rows from the control writes. A control write has no rows and takes no position. It changes only the
-// log's retry tables, and so decides which later attempts the log accepts. Package gateway/identity explains the protocol.
+// log's retry tables or its Fence, and so decides which later attempts the log accepts. Package gateway/identity explains the protocol.
 type Kind uint8
 
 const (
@@ -24,6 +24,8 @@ const (
 	OptionalProducerClose
 	// LogClose makes a log group refuse every new write, permanently.
 	LogClose
+	// WriteFence replaces the Fence of a log group, unless that has a higher epoch. It needs feature version 5.
+	WriteFence
 )
 
 // IsClose reports whether k closes one producer or all of them.
@@ -74,6 +76,7 @@ func NewOptionalProducerClose(id ProducerID) WriteHeader {
 // so a control write stores one of these tags in that field. A DeleteBinding stores 0.
 const (
 	insertBindingTag = 1
+	writeFenceTag    = 2
 	// A Renewal stores renewalTag plus its position, which is less than renewalTag.
 	renewalTag = 1 << 62
 	closeTag   = math.MaxUint64
@@ -86,6 +89,8 @@ func (h *WriteHeader) encodeTag() uint64 {
 	switch {
 	case h.Kind == InsertBinding:
 		return insertBindingTag
+	case h.Kind == WriteFence:
+		return writeFenceTag
 	case h.Kind == Renewal:
 		return renewalTag + h.RenewedPosition
 	case h.Kind.IsClose():
@@ -115,6 +120,8 @@ func (h *WriteHeader) decodeKind(hasCondition bool) {
 		h.Kind, h.RenewedPosition = Renewal, tag-renewalTag
 	case hasCondition:
 		h.Kind = RowWrite
+	case tag == writeFenceTag:
+		h.Kind = WriteFence
 	case tag == insertBindingTag:
 		h.Kind = InsertBinding
 	default:

@@ -41,6 +41,7 @@ func TestEveryKindKeepsTheEncodingOfEarlierReleases(t *testing.T) {
 		"close":          {stored: storedWrite{id, 0, math.MaxUint64, 0, nil}, expected: Write{WriteHeader: NewProducerClose(id)}, kind: ProducerClose},
 		"optional close": {stored: storedWrite{id, 0, math.MaxUint64, 1, nil}, expected: Write{WriteHeader: NewOptionalProducerClose(id)}, kind: OptionalProducerClose},
 		"log close":      {stored: storedWrite{AllProducers, 0, math.MaxUint64, 0, nil}, expected: Write{WriteHeader: NewProducerClose(AllProducers)}, kind: LogClose},
+		"write fence":    {stored: storedWrite{id, 0, 2, 5, nil}, expected: Write{WriteHeader: NewWriteFence(Fence{Epoch: 5, Writer: id})}, kind: WriteFence},
 		"fence":          {stored: storedWrite{id, 3, 4, math.MaxUint64, nil}, expected: Write{WriteHeader: NewSequenceFence(id, 4)}, kind: SequenceFence},
 		"fence with a parent": {
 			stored: storedWrite{id, 1, 2, math.MaxUint64, encodeParent(6)}, expected: Write{WriteHeader: NewSequenceFence(id, 2), Parent: parent}, kind: SequenceFence,

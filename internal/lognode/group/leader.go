@@ -10,6 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
@@ -20,6 +21,8 @@ type leader struct {
 	group     *Group
 	proposals proposalQueue
 	transfer  transferState
+	// fence is the last proposed write fence, or else the applied one.
+	fence record.Fence
 	// queuedBytes is the size of the records that have positions and are not applied.
 	queuedBytes int64
 	inSync      inSyncSet
@@ -50,7 +53,7 @@ func (g *Group) isServing() bool { return g.leader != nil }
 
 // beginLeadership runs when a leader applies the first entry of its term, which is then its last entry.
 func (g *Group) beginLeadership() {
-	g.leader = &leader{group: g, trackers: map[*shardLog]*conflict.Tracker{}}
+	g.leader = &leader{group: g, fence: g.state.fence, trackers: map[*shardLog]*conflict.Tracker{}}
 	g.leader.proposals.lastIndex, g.election.expectedMatch = g.state.appliedIndex, g.state.appliedIndex
 	for _, s := range g.state.shards {
 		s.committedHead.Store(s.head)

@@ -136,15 +136,31 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 	tracker, keyHashes := l.trackRecord(s, task.record)
 	checkpoint := g.host.Catalog.checkpoints.get(s.id)
 	endRow, isLogClosed := 0, g.state.isLogClosed()
+	acceptWrite := func(index int, sender waiter) {
+		if open == nil {
+			open = l.getOpenBatch()
+		}
+		open.waiters, accepted = append(open.waiters, sender), append(accepted, index)
+	}
 	for index := range task.record.WriteCount() {
 		header, rowCount := task.record.GetWrite(index)
 		endRow += rowCount
 		condition, sender := task.record.GetCondition(index), waiter{stream: task.stream, writeID: task.firstWriteID + uint64(index)}
+		if header.Kind == record.WriteFence && !isLogClosed {
+			if sender.position = s.retries.GetLastPosition(); l.proposeFence(&header, sender) {
+				acceptWrite(index, sender)
+			}
+			continue
+		}
 		if l.answerRetry(s, &header, rowCount, condition, task.record.GetParent(index), sender, decision, renewals) {
 			continue
 		}
 		if isLogClosed {
 			task.stream.failWrites(sender.writeID, 1, failureDropped)
+			continue
+		}
+		if header.Kind == record.RowWrite && !l.fence.AdmitsProducer(header.Producer) {
+			task.stream.failWrites(sender.writeID, 1, failureFenced)
 			continue
 		}
 		// Consumers start after the checkpoint, and would never read these positions.
@@ -171,11 +187,7 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 		if condition != nil {
 			sender.result = newConditionResult(condition.SkippedRows)
 		}
-		if open == nil {
-			open = l.getOpenBatch()
-		}
-		open.waiters = append(open.waiters, sender)
-		accepted = append(accepted, index)
+		acceptWrite(index, sender)
 	}
 	g.worker.writeIndexes = accepted
 	return accepted, open

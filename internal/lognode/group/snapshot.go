@@ -9,6 +9,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
 )
@@ -39,6 +40,9 @@ func buildInitialSnapshot(state *peerpb.GroupState) (*raftpb.Snapshot, error) {
 // harmless: they hold only committed writes, and a replay skips the positions that they cover.
 func (m *stateMachine) encodeState(at *sparseIndexEntry, isServing bool) ([]byte, error) {
 	state := &peerpb.GroupState{FormatVersion: snapshotFormatVersion, Membership: at.membership, LogTimeMs: m.getLogTime().Milliseconds()}
+	if m.fence.Epoch != 0 {
+		state.FenceEpoch, state.FenceWriter = m.fence.Epoch, m.fence.Writer[:]
+	}
 	for slot, s := range m.shards {
 		maxPosition := uint64(math.MaxUint64)
 		if isServing {
@@ -75,7 +79,8 @@ func (m *stateMachine) restore(state *peerpb.GroupState, index uint64) (err erro
 		}
 		s.retries.SkipTo(s.head)
 	}
-	m.appliedIndex = index
+	m.appliedIndex, m.fence = index, record.Fence{Epoch: state.FenceEpoch}
+	copy(m.fence.Writer[:], state.FenceWriter)
 	m.clock = logClock{logTime: time.Duration(state.LogTimeMs) * time.Millisecond, observedAt: m.worker.now}
 	m.membership = state.Membership
 	m.sparseIndex = nil

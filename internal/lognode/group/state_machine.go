@@ -29,6 +29,8 @@ type stateMachine struct {
 	// membership is as of appliedIndex. Values are immutable.
 	membership *peerpb.Membership
 	clock      logClock
+	// fence is committed, and can be newer than appliedIndex.
+	fence record.Fence
 	// sparseIndex is never empty. Its first entry is at the index through which the log is truncated.
 	sparseIndex []sparseIndexEntry
 	// pinned is the log after the last flushed index entry, as of the last maintenance.
@@ -124,6 +126,8 @@ func (m *stateMachine) applyRecord(r *logentry.Record, logTime time.Duration, is
 			header, rowCount := r.GetWrite(index)
 			if header.Kind == record.Renewal {
 				s.retries.CommitRenewal(&header, r.GetCondition(index), logTime)
+			} else if header.Kind == record.WriteFence {
+				m.applyFence(header.GetFence())
 			} else if position += uint64(rowCount); rowCount == 0 {
 				m.applyEmptyWrite(s, &header, logTime)
 			} else {

@@ -73,7 +73,7 @@ func (g *gateway) closeProducer() {
 	for _, s := range g.shards[:g.schema.LogGroupCount] {
 		g.pending = append(g.pending, &write{Write: record.Write{WriteHeader: record.NewProducerClose(g.producer)}, id: -1, shard: s, startTime: g.Now})
 	}
-	g.producer[0]++
+	g.producer[len(g.producer)-2]++
 	g.lastSequence = 0
 }
 
@@ -163,12 +163,19 @@ func (g *gateway) handleResponse(writes []*write, response *logpb.AppendResponse
 func (g *gateway) handleAcknowledgement(w *write, position uint64) {
 	g.TraceEvent("gateway: write %d of shard %d has position %d", w.id, w.shard.index, position)
 	g.RecordBranchIf(w.isFinished, branchDuplicateWrite)
+	if w.Kind == record.WriteFence {
+		g.fences.acknowledged = append(g.fences.acknowledged, acknowledgedFence{w.GetFence().Epoch, w.shard, position, g.Now})
+		g.finishWrite(w)
+		return
+	}
 	if len(w.Rows) == 0 {
 		g.RecordBranch(branchClosedProducer)
 		g.finishWrite(w)
 		return
 	}
-	w.observePosition(position)
+	if w.observePosition(position); g.fences != nil {
+		g.checkFences(w)
+	}
 	g.result.AcknowledgedCount++
 	w.isAcknowledged = w.isAcknowledged || !g.metadata.isFrozen
 	g.finishWrite(w)
@@ -183,6 +190,13 @@ func (g *gateway) handleFailure(w *write, code logpb.Code) {
 		g.RecordBranchIf(code == logpb.Code_CODE_KEY_RESERVED, branchReservedKey)
 		g.RecordBranchIf(code == logpb.Code_CODE_OVERLOADED, branchOverloaded)
 		w.unresolvedCount--
+	case logpb.Code_CODE_FENCED:
+		harness.CheckCondition(g.fences != nil, "write %d to shard %d is fenced in a run without fences", w.id, w.shard.index)
+		g.result.FencedCount++
+		w.unresolvedCount--
+		w.isRefused = w.isRefused || !w.isFinished && w.unresolvedCount == 0
+		harness.CheckCondition(!w.isRefused || w.position == 0, "write %d to shard %d has position %d, but was refused", w.id, w.shard.index, w.position)
+		g.finishWrite(w)
 	default:
 		isLate, isOld := w.isFinished && w.Sequence != 0, g.Now-w.startTime >= limits.MaxRetryAge
 		harness.CheckCondition(code == logpb.Code_CODE_EXPIRED && (isLate || isOld), "write %d to shard %d fails with %s", w.id, w.shard.index, code)

@@ -136,6 +136,8 @@ func TestTrustedDisksServeAfterAPowerLoss(t *testing.T) {
 }
 
 func TestSimulationWithTrustedDisks(t *testing.T) {
-	simulate := func(seed uint64, trace func(string)) (Result, error) { return runSchedule(seed, trace, true) }
+	simulate := func(seed uint64, trace func(string)) (Result, error) {
+		return runSchedule(seed, trace, func(c *cluster) { c.parameters.trustsDisks = true })
+	}
 	require.NoError(t, harness.RunSeeds(*firstSeed, *scheduleCount/4, simulate, func(Result) {}))
 }

@@ -47,7 +47,7 @@ func init() { cryptorand.Reader = constantReader{} }
 
 // Result summarizes a run.
 type Result struct {
-	AcknowledgedCount, HeadCount, FaultCount int64
+	AcknowledgedCount, HeadCount, FaultCount, FencedCount int64
 	// MaxConvergenceTime is the longest time from the last fault until convergence.
 	MaxConvergenceTime time.Duration
 	BranchCounts       harness.BranchCounts
@@ -58,6 +58,7 @@ func (r *Result) Add(other Result) {
 	r.AcknowledgedCount += other.AcknowledgedCount
 	r.HeadCount += other.HeadCount
 	r.FaultCount += other.FaultCount
+	r.FencedCount += other.FencedCount
 	r.MaxConvergenceTime = max(r.MaxConvergenceTime, other.MaxConvergenceTime)
 	r.BranchCounts.Add(other.BranchCounts)
 }
@@ -110,23 +111,28 @@ type cluster struct {
 	readers  []*reader
 	owners   []*owner
 	operator *operator
+	// fences is nil except in RunWithFences.
+	fences *fenceModel
 }
 
 var metricsPool = sync.Pool{New: func() any { return group.NewMetrics(promauto.With(nil)) }}
 
 // Run implements harness.Simulation.
 func Run(seed uint64, trace func(line string)) (Result, error) {
-	return runSchedule(seed, trace, false)
+	return runSchedule(seed, trace, func(*cluster) {})
 }
 
-func runSchedule(seed uint64, trace func(line string), trustsDisks bool) (result Result, err error) {
+func runSchedule(seed uint64, trace func(line string), configure func(*cluster)) (result Result, err error) {
 	c := &cluster{World: harness.NewWorld(seed, trace), objects: objectstore.NewMemory(), metrics: metricsPool.Get().(*group.Metrics)}
 	defer metricsPool.Put(c.metrics)
 	defer c.RecoverViolation(seed, &err)
 	c.result.BranchCounts = c.BranchCounts
 	c.parameters = c.drawParameters()
-	c.parameters.trustsDisks = trustsDisks
+	configure(c)
 	c.startProcesses()
+	if c.fences != nil {
+		c.startFences()
+	}
 	c.RepeatEvent(c.parameters.faultPhaseDuration, c.parameters.faultInterval, c.injectFault)
 	c.AdvanceClock(c.parameters.faultPhaseDuration)
 	c.IsHealed = true

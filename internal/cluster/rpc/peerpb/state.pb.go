@@ -30,7 +30,10 @@ type GroupState struct {
 	// The group's shards, by ascending index.
 	Shards []*ShardState `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Marks the tombstone of a replica that its group has removed.
-	Removed       bool `protobuf:"varint,5,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,5,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The record.Fence of the group. Both are unset before its first write fence. Feature version 5.
+	FenceEpoch    uint64 `protobuf:"varint,6,opt,name=fence_epoch,json=fenceEpoch,proto3" json:"fence_epoch,omitempty"`
+	FenceWriter   []byte `protobuf:"bytes,7,opt,name=fence_writer,json=fenceWriter,proto3" json:"fence_writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +101,20 @@ func (x *GroupState) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
+}
+
+func (x *GroupState) GetFenceEpoch() uint64 {
+	if x != nil {
+		return x.FenceEpoch
+	}
+	return 0
+}
+
+func (x *GroupState) GetFenceWriter() []byte {
+	if x != nil {
+		return x.FenceWriter
+	}
+	return nil
 }
 
 type ShardState struct {
@@ -495,7 +512,7 @@ var File_internal_cluster_rpc_peerpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/peerpb/state.proto\x12\x0eveclog.logpeer\"\xdd\x01\n" +
+	"'internal/cluster/rpc/peerpb/state.proto\x12\x0eveclog.logpeer\"\xa1\x02\n" +
 	"\n" +
 	"GroupState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
@@ -504,7 +521,10 @@ const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"membership\x12\x1e\n" +
 	"\vlog_time_ms\x18\x03 \x01(\x03R\tlogTimeMs\x122\n" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.veclog.logpeer.ShardStateR\x06shards\x12\x18\n" +
-	"\aremoved\x18\x05 \x01(\bR\aremoved\"I\n" +
+	"\aremoved\x18\x05 \x01(\bR\aremoved\x12\x1f\n" +
+	"\vfence_epoch\x18\x06 \x01(\x04R\n" +
+	"fenceEpoch\x12!\n" +
+	"\ffence_writer\x18\a \x01(\fR\vfenceWriter\"I\n" +
 	"\n" +
 	"ShardState\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +

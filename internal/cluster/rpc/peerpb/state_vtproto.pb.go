@@ -30,12 +30,18 @@ func (m *GroupState) CloneVT() *GroupState {
 	r.Membership = m.Membership.CloneVT()
 	r.LogTimeMs = m.LogTimeMs
 	r.Removed = m.Removed
+	r.FenceEpoch = m.FenceEpoch
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardState, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Shards = tmpContainer
+	}
+	if rhs := m.FenceWriter; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FenceWriter = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -237,6 +243,12 @@ func (this *GroupState) EqualVT(that *GroupState) bool {
 		}
 	}
 	if this.Removed != that.Removed {
+		return false
+	}
+	if this.FenceEpoch != that.FenceEpoch {
+		return false
+	}
+	if string(this.FenceWriter) != string(that.FenceWriter) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -514,6 +526,18 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FenceWriter) > 0 {
+		i -= len(m.FenceWriter)
+		copy(dAtA[i:], m.FenceWriter)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FenceWriter)))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.FenceEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceEpoch))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Removed {
 		i--
@@ -973,6 +997,13 @@ func (m *GroupState) SizeVT() (n int) {
 	if m.Removed {
 		n += 2
 	}
+	if m.FenceEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceEpoch))
+	}
+	l = len(m.FenceWriter)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1294,6 +1325,59 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Removed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceEpoch", wireType)
+			}
+			m.FenceEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceWriter", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FenceWriter = append(m.FenceWriter[:0], dAtA[iNdEx:postIndex]...)
+			if m.FenceWriter == nil {
+				m.FenceWriter = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2638,6 +2722,56 @@ func (m *GroupState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Removed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceEpoch", wireType)
+			}
+			m.FenceEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceWriter", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FenceWriter = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

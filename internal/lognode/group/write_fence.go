@@ -1,0 +1,42 @@
+package group
+
+import (
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+)
+
+// A write fence selects the producers that may write rows to a log group: all of them, one mirror, or none. It protects the
+// target of a mirror from other writers, and stops the writes of its source during a switch.
+//
+// Invariant: the producer of every row in the log is admitted by the fence with the highest epoch that precedes the row.
+// A check in the gateways would not ensure that:
+//
+//  1. Mirror A sends the row k=1, which waits in a paused gateway.
+//  2. The source changes the row to k=2. Mirror B takes over from A, and writes k=2.
+//  3. The gateway resumes with a catalog that still names A, and appends k=1.
+//
+// B commits its fence before its first row, so the leader refuses step 3. The retry table is consulted first, so a retry of a
+// write that precedes the fence still gets its position. Unlike an entry of that table, a fence never expires.
+
+var failureFenced = &failure{code: logpb.Code_CODE_FENCED, message: "the collection's role does not admit this writer", retryDelay: 50 * time.Millisecond}
+
+// proposeFence makes the fence of header apply to all later proposals and returns true. If a fence with at least that epoch is
+// already in the log, it answers sender instead and returns false.
+func (l *leader) proposeFence(header *record.WriteHeader, sender waiter) (isNew bool) {
+	fence := header.GetFence()
+	if fence.Epoch <= l.fence.Epoch {
+		l.acknowledgeWhenApplied(sender, l.fence == l.group.state.fence)
+		return false
+	}
+	l.fence = fence
+	return true
+}
+
+// applyFence ignores an earlier epoch, because the fence of a snapshot can be newer than the entries that follow its index.
+func (m *stateMachine) applyFence(fence record.Fence) {
+	if fence.Epoch > m.fence.Epoch {
+		m.fence = fence
+	}
+}
