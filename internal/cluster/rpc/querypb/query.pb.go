@@ -426,7 +426,9 @@ type SearchRequest struct {
 	// Of a search by key: the key from whose row vector was read.
 	Key string `protobuf:"bytes,21,opt,name=key,proto3" json:"key,omitempty"`
 	// From feature version 5 on, this replaces vector. It has the encoding of a stored vector of the collection.
-	PackedVector  []byte `protobuf:"bytes,22,opt,name=packed_vector,json=packedVector,proto3" json:"packed_vector,omitempty"`
+	PackedVector []byte `protobuf:"bytes,22,opt,name=packed_vector,json=packedVector,proto3" json:"packed_vector,omitempty"`
+	// If set, top_k is the length of each ranking, and group_by only sets Hit.group.
+	Reranking     *Reranking `protobuf:"bytes,40,opt,name=reranking,proto3" json:"reranking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +575,78 @@ func (x *SearchRequest) GetPackedVector() []byte {
 	return nil
 }
 
+func (x *SearchRequest) GetReranking() *Reranking {
+	if x != nil {
+		return x.Reranking
+	}
+	return nil
+}
+
+// Reranking asks for the candidates of a hybrid search or of one with rank_by. Only the gateway knows their ranks in the collection.
+type Reranking struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// May be empty. It sets Hit.score, which is negative infinity if it fails.
+	RankBy string `protobuf:"bytes,1,opt,name=rank_by,json=rankBy,proto3" json:"rank_by,omitempty"`
+	// The number of hits that the gateway selects. Candidates that are unlikely to be among them have no attributes or vector.
+	// Zero gives all candidates their content.
+	HitCount uint32 `protobuf:"varint,2,opt,name=hit_count,json=hitCount,proto3" json:"hit_count,omitempty"`
+	// Every match is a candidate. The response then has the top_k by rank_by, with at most group_size of a group, and no rankings.
+	RanksAllMatches bool `protobuf:"varint,3,opt,name=ranks_all_matches,json=ranksAllMatches,proto3" json:"ranks_all_matches,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Reranking) Reset() {
+	*x = Reranking{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reranking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reranking) ProtoMessage() {}
+
+func (x *Reranking) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reranking.ProtoReflect.Descriptor instead.
+func (*Reranking) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Reranking) GetRankBy() string {
+	if x != nil {
+		return x.RankBy
+	}
+	return ""
+}
+
+func (x *Reranking) GetHitCount() uint32 {
+	if x != nil {
+		return x.HitCount
+	}
+	return 0
+}
+
+func (x *Reranking) GetRanksAllMatches() bool {
+	if x != nil {
+		return x.RanksAllMatches
+	}
+	return false
+}
+
 type Hit struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -585,14 +659,18 @@ type Hit struct {
 	// With is_background: the row's position in its shard.
 	Position uint64 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
 	// As in veclog.v1.Hit, or zero.
-	Score         float64 `protobuf:"fixed64,8,opt,name=score,proto3" json:"score,omitempty"`
+	Score float64 `protobuf:"fixed64,8,opt,name=score,proto3" json:"score,omitempty"`
+	// With reranking: the BM25 score of a row in text_ranking.
+	TextScore float32 `protobuf:"fixed32,40,opt,name=text_score,json=textScore,proto3" json:"text_score,omitempty"`
+	// With reranking: attributes and vector are left out.
+	OmitsContent  bool `protobuf:"varint,41,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +682,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +695,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hit) GetKey() string {
@@ -669,6 +747,20 @@ func (x *Hit) GetScore() float64 {
 	return 0
 }
 
+func (x *Hit) GetTextScore() float32 {
+	if x != nil {
+		return x.TextScore
+	}
+	return 0
+}
+
+func (x *Hit) GetOmitsContent() bool {
+	if x != nil {
+		return x.OmitsContent
+	}
+	return false
+}
+
 type SearchResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Coverage *Coverage              `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
@@ -681,14 +773,17 @@ type SearchResponse struct {
 	// The searched view of the shard of the request's key lacks that row, or has it with another vector.
 	IsQueryVectorOutdated bool `protobuf:"varint,5,opt,name=is_query_vector_outdated,json=isQueryVectorOutdated,proto3" json:"is_query_vector_outdated,omitempty"`
 	// A node of feature version 4 reports none.
-	Cost          *SearchCost `protobuf:"bytes,7,opt,name=cost,proto3" json:"cost,omitempty"`
+	Cost *SearchCost `protobuf:"bytes,7,opt,name=cost,proto3" json:"cost,omitempty"`
+	// With reranking, hits has the candidates in no order, and these have the indexes of each ranking's rows in it, the best first.
+	VectorRanking []uint32 `protobuf:"varint,40,rep,packed,name=vector_ranking,json=vectorRanking,proto3" json:"vector_ranking,omitempty"`
+	TextRanking   []uint32 `protobuf:"varint,41,rep,packed,name=text_ranking,json=textRanking,proto3" json:"text_ranking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +795,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +808,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SearchResponse) GetCoverage() *Coverage {
@@ -758,6 +853,20 @@ func (x *SearchResponse) GetCost() *SearchCost {
 	return nil
 }
 
+func (x *SearchResponse) GetVectorRanking() []uint32 {
+	if x != nil {
+		return x.VectorRanking
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetTextRanking() []uint32 {
+	if x != nil {
+		return x.TextRanking
+	}
+	return nil
+}
+
 // SearchCost is what all attempts of a search have taken. veclog.v1.QueryNodeProfile describes the fields.
 type SearchCost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -773,7 +882,7 @@ type SearchCost struct {
 
 func (x *SearchCost) Reset() {
 	*x = SearchCost{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +894,7 @@ func (x *SearchCost) String() string {
 func (*SearchCost) ProtoMessage() {}
 
 func (x *SearchCost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +907,7 @@ func (x *SearchCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCost.ProtoReflect.Descriptor instead.
 func (*SearchCost) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SearchCost) GetMethod() SearchMethod {
@@ -857,7 +966,7 @@ type SearchCall struct {
 
 func (x *SearchCall) Reset() {
 	*x = SearchCall{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +978,7 @@ func (x *SearchCall) String() string {
 func (*SearchCall) ProtoMessage() {}
 
 func (x *SearchCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +991,7 @@ func (x *SearchCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCall.ProtoReflect.Descriptor instead.
 func (*SearchCall) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SearchCall) GetId() uint64 {
@@ -915,7 +1024,7 @@ type SearchCalls struct {
 
 func (x *SearchCalls) Reset() {
 	*x = SearchCalls{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1036,7 @@ func (x *SearchCalls) String() string {
 func (*SearchCalls) ProtoMessage() {}
 
 func (x *SearchCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1049,7 @@ func (x *SearchCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCalls.ProtoReflect.Descriptor instead.
 func (*SearchCalls) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SearchCalls) GetCalls() []*SearchCall {
@@ -964,7 +1073,7 @@ type SearchResult struct {
 
 func (x *SearchResult) Reset() {
 	*x = SearchResult{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1085,7 @@ func (x *SearchResult) String() string {
 func (*SearchResult) ProtoMessage() {}
 
 func (x *SearchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1098,7 @@ func (x *SearchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
 func (*SearchResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SearchResult) GetId() uint64 {
@@ -1029,7 +1138,7 @@ type SearchResults struct {
 
 func (x *SearchResults) Reset() {
 	*x = SearchResults{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1150,7 @@ func (x *SearchResults) String() string {
 func (*SearchResults) ProtoMessage() {}
 
 func (x *SearchResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1163,7 @@ func (x *SearchResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResults.ProtoReflect.Descriptor instead.
 func (*SearchResults) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SearchResults) GetResults() []*SearchResult {
@@ -1075,7 +1184,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1196,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1209,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetRequest) GetSelection() *Selection {
@@ -1138,7 +1247,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1259,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1272,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Row) GetKey() string {
@@ -1204,7 +1313,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1325,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1338,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResponse) GetCoverage() *Coverage {
@@ -1259,7 +1368,7 @@ type ScanCursor struct {
 
 func (x *ScanCursor) Reset() {
 	*x = ScanCursor{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1380,7 @@ func (x *ScanCursor) String() string {
 func (*ScanCursor) ProtoMessage() {}
 
 func (x *ScanCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1393,7 @@ func (x *ScanCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanCursor.ProtoReflect.Descriptor instead.
 func (*ScanCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanCursor) GetShard() uint32 {
@@ -1319,13 +1428,17 @@ type ScanRequest struct {
 	Limit          uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	IncludeVector  bool   `protobuf:"varint,5,opt,name=include_vector,json=includeVector,proto3" json:"include_vector,omitempty"`
 	OmitAttributes bool   `protobuf:"varint,6,opt,name=omit_attributes,json=omitAttributes,proto3" json:"omit_attributes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Ascending.
+	OutputAttributes []string `protobuf:"bytes,40,rep,name=output_attributes,json=outputAttributes,proto3" json:"output_attributes,omitempty"`
+	// If set, it replaces start, and the response has ordered_page instead of pages.
+	Order         *ScanOrder `protobuf:"bytes,41,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1450,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1463,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanRequest) GetSelection() *Selection {
@@ -1395,6 +1508,153 @@ func (x *ScanRequest) GetOmitAttributes() bool {
 	return false
 }
 
+func (x *ScanRequest) GetOutputAttributes() []string {
+	if x != nil {
+		return x.OutputAttributes
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetOrder() *ScanOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+// ScanOrder is the order of a scan by an attribute, and the row after which it resumes.
+type ScanOrder struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Attribute    string                 `protobuf:"bytes,1,opt,name=attribute,proto3" json:"attribute,omitempty"`
+	IsDescending bool                   `protobuf:"varint,2,opt,name=is_descending,json=isDescending,proto3" json:"is_descending,omitempty"`
+	// start_key is empty on the first page. start_value is as in OrderedPage.
+	StartValue    []byte `protobuf:"bytes,3,opt,name=start_value,json=startValue,proto3" json:"start_value,omitempty"`
+	StartKey      string `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanOrder) Reset() {
+	*x = ScanOrder{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanOrder) ProtoMessage() {}
+
+func (x *ScanOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanOrder.ProtoReflect.Descriptor instead.
+func (*ScanOrder) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ScanOrder) GetAttribute() string {
+	if x != nil {
+		return x.Attribute
+	}
+	return ""
+}
+
+func (x *ScanOrder) GetIsDescending() bool {
+	if x != nil {
+		return x.IsDescending
+	}
+	return false
+}
+
+func (x *ScanOrder) GetStartValue() []byte {
+	if x != nil {
+		return x.StartValue
+	}
+	return nil
+}
+
+func (x *ScanOrder) GetStartKey() string {
+	if x != nil {
+		return x.StartKey
+	}
+	return ""
+}
+
+// OrderedPage holds the next matching rows of the covered shards together.
+type OrderedPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// values[i] is the termquery.SortKey.Value of rows[i].
+	Rows   []*Row   `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Values [][]byte `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	// Further rows may follow. rows is then not empty.
+	IsTruncated   bool `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderedPage) Reset() {
+	*x = OrderedPage{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderedPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderedPage) ProtoMessage() {}
+
+func (x *OrderedPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderedPage.ProtoReflect.Descriptor instead.
+func (*OrderedPage) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *OrderedPage) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *OrderedPage) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *OrderedPage) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
 // ShardPage holds the matching rows of one shard from its start through next.
 type ShardPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1409,7 +1669,7 @@ type ShardPage struct {
 
 func (x *ShardPage) Reset() {
 	*x = ShardPage{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1681,7 @@ func (x *ShardPage) String() string {
 func (*ShardPage) ProtoMessage() {}
 
 func (x *ShardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1694,7 @@ func (x *ShardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPage.ProtoReflect.Descriptor instead.
 func (*ShardPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardPage) GetRows() []*Row {
@@ -1463,13 +1723,14 @@ type ScanResponse struct {
 	// pages[i] belongs to coverage.shards[i].
 	Coverage      *Coverage    `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	Pages         []*ShardPage `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
+	OrderedPage   *OrderedPage `protobuf:"bytes,40,opt,name=ordered_page,json=orderedPage,proto3" json:"ordered_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1742,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1755,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanResponse) GetCoverage() *Coverage {
@@ -1511,17 +1772,28 @@ func (x *ScanResponse) GetPages() []*ShardPage {
 	return nil
 }
 
+func (x *ScanResponse) GetOrderedPage() *OrderedPage {
+	if x != nil {
+		return x.OrderedPage
+	}
+	return nil
+}
+
 type CountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Selection     *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
-	Filter        string                 `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Selection *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	Filter    string                 `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	Facets    []string               `protobuf:"bytes,40,rep,name=facets,proto3" json:"facets,omitempty"`
+	// Each facet has at least its facet_limit most frequent values, and further ones up to about facet_size bytes.
+	FacetLimit    uint32 `protobuf:"varint,41,opt,name=facet_limit,json=facetLimit,proto3" json:"facet_limit,omitempty"`
+	FacetSize     uint32 `protobuf:"varint,42,opt,name=facet_size,json=facetSize,proto3" json:"facet_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1805,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1818,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountRequest) GetSelection() *Selection {
@@ -1563,18 +1835,41 @@ func (x *CountRequest) GetFilter() string {
 	return ""
 }
 
+func (x *CountRequest) GetFacets() []string {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+func (x *CountRequest) GetFacetLimit() uint32 {
+	if x != nil {
+		return x.FacetLimit
+	}
+	return 0
+}
+
+func (x *CountRequest) GetFacetSize() uint32 {
+	if x != nil {
+		return x.FacetSize
+	}
+	return 0
+}
+
 type CountResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Coverage *Coverage              `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	// Live keys of the covered shards together.
-	RowCount      uint64 `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	RowCount uint64 `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// In the order of the request.
+	Facets        []*FacetCounts `protobuf:"bytes,40,rep,name=facets,proto3" json:"facets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1881,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1894,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CountResponse) GetCoverage() *Coverage {
@@ -1616,6 +1911,85 @@ func (x *CountResponse) GetRowCount() uint64 {
 	return 0
 }
 
+func (x *CountResponse) GetFacets() []*FacetCounts {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+// FacetCounts holds the most frequent values of an attribute in the covered shards, in no order.
+type FacetCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// row_counts[i] rows have the value with the termquery.Term terms[i].
+	Terms     [][]byte `protobuf:"bytes,1,rep,name=terms,proto3" json:"terms,omitempty"`
+	RowCounts []uint64 `protobuf:"varint,2,rep,packed,name=row_counts,json=rowCounts,proto3" json:"row_counts,omitempty"`
+	// The most rows that an omitted value has. It is zero if no value is omitted.
+	MaxOmittedRowCount uint64 `protobuf:"varint,3,opt,name=max_omitted_row_count,json=maxOmittedRowCount,proto3" json:"max_omitted_row_count,omitempty"`
+	// The facet_size at which no value would be omitted.
+	CompleteSize  uint64 `protobuf:"varint,4,opt,name=complete_size,json=completeSize,proto3" json:"complete_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FacetCounts) Reset() {
+	*x = FacetCounts{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FacetCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FacetCounts) ProtoMessage() {}
+
+func (x *FacetCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FacetCounts.ProtoReflect.Descriptor instead.
+func (*FacetCounts) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FacetCounts) GetTerms() [][]byte {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *FacetCounts) GetRowCounts() []uint64 {
+	if x != nil {
+		return x.RowCounts
+	}
+	return nil
+}
+
+func (x *FacetCounts) GetMaxOmittedRowCount() uint64 {
+	if x != nil {
+		return x.MaxOmittedRowCount
+	}
+	return 0
+}
+
+func (x *FacetCounts) GetCompleteSize() uint64 {
+	if x != nil {
+		return x.CompleteSize
+	}
+	return 0
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero selects all collections.
@@ -1626,7 +2000,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +2012,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +2025,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStatusRequest) GetCollectionId() uint64 {
@@ -1687,7 +2061,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +2073,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +2086,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardStatus) GetCollectionId() uint64 {
@@ -1813,7 +2187,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +2199,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2212,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetStatusResponse) GetShards() []*ShardStatus {
@@ -1890,7 +2264,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2276,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2289,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IndexStatus) GetCollectionId() uint64 {
@@ -1977,7 +2351,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2363,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2376,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LocateKeyRequest) GetCollectionId() uint64 {
@@ -2037,7 +2411,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2423,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2436,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LocateKeyResponse) GetStatus() *ShardStatus {
@@ -2109,7 +2483,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2495,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2508,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportShardRequest) GetSelection() *Selection {
@@ -2155,7 +2529,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2541,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2554,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportShardResponse) GetAppliedPosition() uint64 {
@@ -2205,7 +2579,7 @@ type GetLoadRequest struct {
 
 func (x *GetLoadRequest) Reset() {
 	*x = GetLoadRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2591,7 @@ func (x *GetLoadRequest) String() string {
 func (*GetLoadRequest) ProtoMessage() {}
 
 func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2604,7 @@ func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadRequest.ProtoReflect.Descriptor instead.
 func (*GetLoadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{32}
 }
 
 type GetLoadResponse struct {
@@ -2249,7 +2623,7 @@ type GetLoadResponse struct {
 
 func (x *GetLoadResponse) Reset() {
 	*x = GetLoadResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2635,7 @@ func (x *GetLoadResponse) String() string {
 func (*GetLoadResponse) ProtoMessage() {}
 
 func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2648,7 @@ func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadResponse.ProtoReflect.Descriptor instead.
 func (*GetLoadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetLoadResponse) GetCoreTimeNs() int64 {
@@ -2338,7 +2712,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\vlacks_lists\x18\x04 \x01(\bR\n" +
 	"lacksLists\x12\x15\n" +
 	"\x06lag_ms\x18\x05 \x01(\rR\x05lagMs\x123\n" +
-	"\tprobe_set\x18\x06 \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSet\"\xb8\x04\n" +
+	"\tprobe_set\x18\x06 \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSet\"\xef\x04\n" +
 	"\rSearchRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x13\n" +
@@ -2357,8 +2731,13 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x0eearlier_top_ks\x18\r \x03(\rR\fearlierTopKs\x12#\n" +
 	"\ris_background\x18\x14 \x01(\bR\fisBackground\x12\x10\n" +
 	"\x03key\x18\x15 \x01(\tR\x03key\x12#\n" +
-	"\rpacked_vector\x18\x16 \x01(\fR\fpackedVectorB\x0f\n" +
-	"\r_max_distance\"\xb9\x01\n" +
+	"\rpacked_vector\x18\x16 \x01(\fR\fpackedVector\x125\n" +
+	"\treranking\x18( \x01(\v2\x17.veclog.query.RerankingR\trerankingB\x0f\n" +
+	"\r_max_distance\"m\n" +
+	"\tReranking\x12\x17\n" +
+	"\arank_by\x18\x01 \x01(\tR\x06rankBy\x12\x1b\n" +
+	"\thit_count\x18\x02 \x01(\rR\bhitCount\x12*\n" +
+	"\x11ranks_all_matches\x18\x03 \x01(\bR\x0franksAllMatches\"\xfd\x01\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\bdistance\x18\x02 \x01(\x02R\bdistance\x12\x1e\n" +
@@ -2368,14 +2747,19 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x06vector\x18\x04 \x01(\fR\x06vector\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\fR\x05group\x12\x1a\n" +
 	"\bposition\x18\a \x01(\x04R\bposition\x12\x14\n" +
-	"\x05score\x18\b \x01(\x01R\x05scoreJ\x04\b\x06\x10\a\"\xa3\x02\n" +
+	"\x05score\x18\b \x01(\x01R\x05score\x12\x1d\n" +
+	"\n" +
+	"text_score\x18( \x01(\x02R\ttextScore\x12#\n" +
+	"\romits_content\x18) \x01(\bR\fomitsContentJ\x04\b\x06\x10\a\"\xed\x02\n" +
 	"\x0eSearchResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
 	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\x12%\n" +
 	"\x0eis_approximate\x18\x03 \x01(\bR\risApproximate\x12\"\n" +
 	"\rqueue_wait_ns\x18\x04 \x01(\x04R\vqueueWaitNs\x127\n" +
 	"\x18is_query_vector_outdated\x18\x05 \x01(\bR\x15isQueryVectorOutdated\x12,\n" +
-	"\x04cost\x18\a \x01(\v2\x18.veclog.query.SearchCostR\x04costJ\x04\b\x06\x10\a\"\xd5\x01\n" +
+	"\x04cost\x18\a \x01(\v2\x18.veclog.query.SearchCostR\x04cost\x12%\n" +
+	"\x0evector_ranking\x18( \x03(\rR\rvectorRanking\x12!\n" +
+	"\ftext_ranking\x18) \x03(\rR\vtextRankingJ\x04\b\x06\x10\a\"\xd5\x01\n" +
 	"\n" +
 	"SearchCost\x122\n" +
 	"\x06method\x18\x01 \x01(\x0e2\x1a.veclog.query.SearchMethodR\x06method\x12\x19\n" +
@@ -2420,27 +2804,52 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"ScanCursor\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\xf2\x01\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xce\x02\n" +
 	"\vScanRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x18.veclog.query.ScanCursorR\x05start\x12\x16\n" +
 	"\x06filter\x18\x03 \x01(\tR\x06filter\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0einclude_vector\x18\x05 \x01(\bR\rincludeVector\x12'\n" +
-	"\x0fomit_attributes\x18\x06 \x01(\bR\x0eomitAttributes\"x\n" +
+	"\x0fomit_attributes\x18\x06 \x01(\bR\x0eomitAttributes\x12+\n" +
+	"\x11output_attributes\x18( \x03(\tR\x10outputAttributes\x12-\n" +
+	"\x05order\x18) \x01(\v2\x17.veclog.query.ScanOrderR\x05order\"\x8c\x01\n" +
+	"\tScanOrder\x12\x1c\n" +
+	"\tattribute\x18\x01 \x01(\tR\tattribute\x12#\n" +
+	"\ris_descending\x18\x02 \x01(\bR\fisDescending\x12\x1f\n" +
+	"\vstart_value\x18\x03 \x01(\fR\n" +
+	"startValue\x12\x1b\n" +
+	"\tstart_key\x18\x04 \x01(\tR\bstartKey\"o\n" +
+	"\vOrderedPage\x12%\n" +
+	"\x04rows\x18\x01 \x03(\v2\x11.veclog.query.RowR\x04rows\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
+	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\"x\n" +
 	"\tShardPage\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.veclog.query.RowR\x04rows\x12\x16\n" +
 	"\x06orders\x18\x02 \x03(\x04R\x06orders\x12,\n" +
-	"\x04next\x18\x03 \x01(\v2\x18.veclog.query.ScanCursorR\x04next\"q\n" +
+	"\x04next\x18\x03 \x01(\v2\x18.veclog.query.ScanCursorR\x04next\"\xaf\x01\n" +
 	"\fScanResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12-\n" +
-	"\x05pages\x18\x02 \x03(\v2\x17.veclog.query.ShardPageR\x05pages\"]\n" +
+	"\x05pages\x18\x02 \x03(\v2\x17.veclog.query.ShardPageR\x05pages\x12<\n" +
+	"\fordered_page\x18( \x01(\v2\x19.veclog.query.OrderedPageR\vorderedPage\"\xb5\x01\n" +
 	"\fCountRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
-	"\x06filter\x18\x02 \x01(\tR\x06filter\"`\n" +
+	"\x06filter\x18\x02 \x01(\tR\x06filter\x12\x16\n" +
+	"\x06facets\x18( \x03(\tR\x06facets\x12\x1f\n" +
+	"\vfacet_limit\x18) \x01(\rR\n" +
+	"facetLimit\x12\x1d\n" +
+	"\n" +
+	"facet_size\x18* \x01(\rR\tfacetSize\"\x93\x01\n" +
 	"\rCountResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12\x1b\n" +
-	"\trow_count\x18\x02 \x01(\x04R\browCount\"7\n" +
+	"\trow_count\x18\x02 \x01(\x04R\browCount\x121\n" +
+	"\x06facets\x18( \x03(\v2\x19.veclog.query.FacetCountsR\x06facets\"\x9a\x01\n" +
+	"\vFacetCounts\x12\x14\n" +
+	"\x05terms\x18\x01 \x03(\fR\x05terms\x12\x1d\n" +
+	"\n" +
+	"row_counts\x18\x02 \x03(\x04R\trowCounts\x121\n" +
+	"\x15max_omitted_row_count\x18\x03 \x01(\x04R\x12maxOmittedRowCount\x12#\n" +
+	"\rcomplete_size\x18\x04 \x01(\x04R\fcompleteSize\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xa6\x03\n" +
 	"\vShardStatus\x12#\n" +
@@ -2538,95 +2947,104 @@ func file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_querypb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(SearchMethod)(0),           // 0: veclog.query.SearchMethod
 	(*Selection)(nil),           // 1: veclog.query.Selection
 	(*ProbeSet)(nil),            // 2: veclog.query.ProbeSet
 	(*Coverage)(nil),            // 3: veclog.query.Coverage
 	(*SearchRequest)(nil),       // 4: veclog.query.SearchRequest
-	(*Hit)(nil),                 // 5: veclog.query.Hit
-	(*SearchResponse)(nil),      // 6: veclog.query.SearchResponse
-	(*SearchCost)(nil),          // 7: veclog.query.SearchCost
-	(*SearchCall)(nil),          // 8: veclog.query.SearchCall
-	(*SearchCalls)(nil),         // 9: veclog.query.SearchCalls
-	(*SearchResult)(nil),        // 10: veclog.query.SearchResult
-	(*SearchResults)(nil),       // 11: veclog.query.SearchResults
-	(*GetRequest)(nil),          // 12: veclog.query.GetRequest
-	(*Row)(nil),                 // 13: veclog.query.Row
-	(*GetResponse)(nil),         // 14: veclog.query.GetResponse
-	(*ScanCursor)(nil),          // 15: veclog.query.ScanCursor
-	(*ScanRequest)(nil),         // 16: veclog.query.ScanRequest
-	(*ShardPage)(nil),           // 17: veclog.query.ShardPage
-	(*ScanResponse)(nil),        // 18: veclog.query.ScanResponse
-	(*CountRequest)(nil),        // 19: veclog.query.CountRequest
-	(*CountResponse)(nil),       // 20: veclog.query.CountResponse
-	(*GetStatusRequest)(nil),    // 21: veclog.query.GetStatusRequest
-	(*ShardStatus)(nil),         // 22: veclog.query.ShardStatus
-	(*GetStatusResponse)(nil),   // 23: veclog.query.GetStatusResponse
-	(*IndexStatus)(nil),         // 24: veclog.query.IndexStatus
-	(*LocateKeyRequest)(nil),    // 25: veclog.query.LocateKeyRequest
-	(*LocateKeyResponse)(nil),   // 26: veclog.query.LocateKeyResponse
-	(*ExportShardRequest)(nil),  // 27: veclog.query.ExportShardRequest
-	(*ExportShardResponse)(nil), // 28: veclog.query.ExportShardResponse
-	(*GetLoadRequest)(nil),      // 29: veclog.query.GetLoadRequest
-	(*GetLoadResponse)(nil),     // 30: veclog.query.GetLoadResponse
-	nil,                         // 31: veclog.query.GetStatusResponse.TermIndexErrorsEntry
-	nil,                         // 32: veclog.query.GetLoadResponse.RunTimesNsEntry
+	(*Reranking)(nil),           // 5: veclog.query.Reranking
+	(*Hit)(nil),                 // 6: veclog.query.Hit
+	(*SearchResponse)(nil),      // 7: veclog.query.SearchResponse
+	(*SearchCost)(nil),          // 8: veclog.query.SearchCost
+	(*SearchCall)(nil),          // 9: veclog.query.SearchCall
+	(*SearchCalls)(nil),         // 10: veclog.query.SearchCalls
+	(*SearchResult)(nil),        // 11: veclog.query.SearchResult
+	(*SearchResults)(nil),       // 12: veclog.query.SearchResults
+	(*GetRequest)(nil),          // 13: veclog.query.GetRequest
+	(*Row)(nil),                 // 14: veclog.query.Row
+	(*GetResponse)(nil),         // 15: veclog.query.GetResponse
+	(*ScanCursor)(nil),          // 16: veclog.query.ScanCursor
+	(*ScanRequest)(nil),         // 17: veclog.query.ScanRequest
+	(*ScanOrder)(nil),           // 18: veclog.query.ScanOrder
+	(*OrderedPage)(nil),         // 19: veclog.query.OrderedPage
+	(*ShardPage)(nil),           // 20: veclog.query.ShardPage
+	(*ScanResponse)(nil),        // 21: veclog.query.ScanResponse
+	(*CountRequest)(nil),        // 22: veclog.query.CountRequest
+	(*CountResponse)(nil),       // 23: veclog.query.CountResponse
+	(*FacetCounts)(nil),         // 24: veclog.query.FacetCounts
+	(*GetStatusRequest)(nil),    // 25: veclog.query.GetStatusRequest
+	(*ShardStatus)(nil),         // 26: veclog.query.ShardStatus
+	(*GetStatusResponse)(nil),   // 27: veclog.query.GetStatusResponse
+	(*IndexStatus)(nil),         // 28: veclog.query.IndexStatus
+	(*LocateKeyRequest)(nil),    // 29: veclog.query.LocateKeyRequest
+	(*LocateKeyResponse)(nil),   // 30: veclog.query.LocateKeyResponse
+	(*ExportShardRequest)(nil),  // 31: veclog.query.ExportShardRequest
+	(*ExportShardResponse)(nil), // 32: veclog.query.ExportShardResponse
+	(*GetLoadRequest)(nil),      // 33: veclog.query.GetLoadRequest
+	(*GetLoadResponse)(nil),     // 34: veclog.query.GetLoadResponse
+	nil,                         // 35: veclog.query.GetStatusResponse.TermIndexErrorsEntry
+	nil,                         // 36: veclog.query.GetLoadResponse.RunTimesNsEntry
 }
 var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	2,  // 0: veclog.query.Selection.probe_set:type_name -> veclog.query.ProbeSet
 	2,  // 1: veclog.query.Coverage.probe_set:type_name -> veclog.query.ProbeSet
 	1,  // 2: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
-	3,  // 3: veclog.query.SearchResponse.coverage:type_name -> veclog.query.Coverage
-	5,  // 4: veclog.query.SearchResponse.hits:type_name -> veclog.query.Hit
-	7,  // 5: veclog.query.SearchResponse.cost:type_name -> veclog.query.SearchCost
-	0,  // 6: veclog.query.SearchCost.method:type_name -> veclog.query.SearchMethod
-	4,  // 7: veclog.query.SearchCall.request:type_name -> veclog.query.SearchRequest
-	8,  // 8: veclog.query.SearchCalls.calls:type_name -> veclog.query.SearchCall
-	6,  // 9: veclog.query.SearchResult.response:type_name -> veclog.query.SearchResponse
-	10, // 10: veclog.query.SearchResults.results:type_name -> veclog.query.SearchResult
-	1,  // 11: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
-	3,  // 12: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
-	13, // 13: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
-	1,  // 14: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
-	15, // 15: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
-	13, // 16: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
-	15, // 17: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
-	3,  // 18: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
-	17, // 19: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
-	1,  // 20: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
-	3,  // 21: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
-	22, // 22: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
-	24, // 23: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
-	31, // 24: veclog.query.GetStatusResponse.term_index_errors:type_name -> veclog.query.GetStatusResponse.TermIndexErrorsEntry
-	22, // 25: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
-	1,  // 26: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
-	13, // 27: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
-	32, // 28: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
-	4,  // 29: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	9,  // 30: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
-	12, // 31: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	19, // 32: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	16, // 33: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
-	27, // 34: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
-	21, // 35: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	25, // 36: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	29, // 37: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
-	6,  // 38: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	11, // 39: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
-	14, // 40: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	20, // 41: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	18, // 42: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
-	28, // 43: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
-	23, // 44: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	26, // 45: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	30, // 46: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
-	38, // [38:47] is the sub-list for method output_type
-	29, // [29:38] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	5,  // 3: veclog.query.SearchRequest.reranking:type_name -> veclog.query.Reranking
+	3,  // 4: veclog.query.SearchResponse.coverage:type_name -> veclog.query.Coverage
+	6,  // 5: veclog.query.SearchResponse.hits:type_name -> veclog.query.Hit
+	8,  // 6: veclog.query.SearchResponse.cost:type_name -> veclog.query.SearchCost
+	0,  // 7: veclog.query.SearchCost.method:type_name -> veclog.query.SearchMethod
+	4,  // 8: veclog.query.SearchCall.request:type_name -> veclog.query.SearchRequest
+	9,  // 9: veclog.query.SearchCalls.calls:type_name -> veclog.query.SearchCall
+	7,  // 10: veclog.query.SearchResult.response:type_name -> veclog.query.SearchResponse
+	11, // 11: veclog.query.SearchResults.results:type_name -> veclog.query.SearchResult
+	1,  // 12: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
+	3,  // 13: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
+	14, // 14: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
+	1,  // 15: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
+	16, // 16: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
+	18, // 17: veclog.query.ScanRequest.order:type_name -> veclog.query.ScanOrder
+	14, // 18: veclog.query.OrderedPage.rows:type_name -> veclog.query.Row
+	14, // 19: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
+	16, // 20: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
+	3,  // 21: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
+	20, // 22: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
+	19, // 23: veclog.query.ScanResponse.ordered_page:type_name -> veclog.query.OrderedPage
+	1,  // 24: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
+	3,  // 25: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
+	24, // 26: veclog.query.CountResponse.facets:type_name -> veclog.query.FacetCounts
+	26, // 27: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
+	28, // 28: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
+	35, // 29: veclog.query.GetStatusResponse.term_index_errors:type_name -> veclog.query.GetStatusResponse.TermIndexErrorsEntry
+	26, // 30: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
+	1,  // 31: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
+	14, // 32: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
+	36, // 33: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
+	4,  // 34: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	10, // 35: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
+	13, // 36: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	22, // 37: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	17, // 38: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
+	31, // 39: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	25, // 40: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	29, // 41: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	33, // 42: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
+	7,  // 43: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	12, // 44: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
+	15, // 45: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	23, // 46: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	21, // 47: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
+	32, // 48: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	27, // 49: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	30, // 50: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	34, // 51: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
+	43, // [43:52] is the sub-list for method output_type
+	34, // [34:43] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_querypb_query_proto_init() }
@@ -2635,14 +3053,14 @@ func file_internal_cluster_rpc_querypb_query_proto_init() {
 		return
 	}
 	file_internal_cluster_rpc_querypb_query_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_cluster_rpc_querypb_query_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_cluster_rpc_querypb_query_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_querypb_query_proto_rawDesc), len(file_internal_cluster_rpc_querypb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
