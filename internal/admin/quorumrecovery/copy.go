@@ -67,15 +67,29 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	if err != nil || shardPlan.SourceNode == "" {
 		return copied, err
 	}
-	seal, err := target.CreateSegment(ctx, manifest.SegmentID{Start: shardPlan.Checkpoint, End: shardPlan.LastPosition}, func(writer *segment.Writer) error {
+	visitRows := func(visit func(position uint64, row record.Row) error) error {
 		afterPosition := shardPlan.Checkpoint
 		for _, logSource := range shardPlan.ListSources() {
-			if err := c.visitLog(ctx, source.ID, logSource, afterPosition, writer.Append); err != nil {
+			if err := c.visitLog(ctx, source.ID, logSource, afterPosition, visit); err != nil {
 				return err
 			}
 			afterPosition = logSource.LastPosition
 		}
 		return nil
+	}
+	seal, err := target.CreateSegment(ctx, manifest.SegmentID{Start: shardPlan.Checkpoint, End: shardPlan.LastPosition}, func(writer *segment.Writer) error {
+		// A segment's columns precede its rows, so the log is read twice.
+		hasVersions := false
+		if err := visitRows(func(_ uint64, row record.Row) error {
+			hasVersions = hasVersions || row.Version != 0
+			return nil
+		}); err != nil {
+			return err
+		}
+		if hasVersions {
+			writer.EnableVersions()
+		}
+		return visitRows(writer.Append)
 	})
 	if err != nil {
 		return manifest.Manifest{}, err

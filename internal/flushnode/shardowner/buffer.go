@@ -24,6 +24,7 @@ type writeBuffer struct {
 	size int64
 	// segmentSize is the size of the rows in a segment, where a row with a short key is larger than in a record.
 	segmentSize int64
+	hasVersions bool
 }
 
 func (b *writeBuffer) isEmpty() bool { return b.start == b.end }
@@ -41,12 +42,18 @@ func (b *writeBuffer) appendRecord(r record.Record, version feature.Version) {
 	}
 	b.chunks[last] = append(binary.LittleEndian.AppendUint32(b.chunks[last], uint32(len(r.Bytes()))), r.Bytes()...)
 	b.end += uint64(r.RowCount())
+	b.hasVersions = b.hasVersions || r.HasVersions()
 	for _, row := range r.Rows() {
 		b.segmentSize += int64(segment.GetRowSize(version, r.Format(), row))
 	}
 }
 
-func (b *writeBuffer) writeRows(writer *segment.Writer) error { return b.visitRows(writer.Append) }
+func (b *writeBuffer) writeRows(writer *segment.Writer) error {
+	if b.hasVersions {
+		writer.EnableVersions()
+	}
+	return b.visitRows(writer.Append)
+}
 
 func (b *writeBuffer) visitRows(visit func(position uint64, row record.Row) error) error {
 	position := b.start

@@ -54,6 +54,9 @@ func (o *merge) execute(ctx context.Context, environment *Environment, objects b
 		return nil
 	}
 	o.result, err = store.CreateSegment(ctx, o.id, func(writer *segment.Writer) error {
+		if manifest.HaveVersions(o.job.GetInputs()) {
+			writer.EnableVersions()
+		}
 		return selection.VisitRows(ctx, store, writer.Append)
 	})
 	environment.Counters.CompactedBytes.Add(o.result.Size)

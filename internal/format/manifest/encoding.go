@@ -30,7 +30,7 @@ func (m Manifest) Encode() []byte {
 	for _, s := range m.Segments {
 		message.Segments = append(message.Segments, &manifestpb.Segment{
 			Start: s.Start, End: s.End, Epoch: s.Epoch, Sequence: s.Sequence,
-			RowCount: s.RowCount, Size: s.Size, Checksum: s.Checksum,
+			RowCount: s.RowCount, Size: s.Size, Checksum: s.Checksum, HasVersions: s.HasVersions,
 		})
 	}
 	body, err := message.MarshalVT()
@@ -64,7 +64,7 @@ func Decode(data []byte) (Manifest, error) {
 	for _, s := range message.Segments {
 		m.Segments = append(m.Segments, Segment{
 			SegmentID: SegmentID{Start: s.Start, End: s.End, Epoch: s.Epoch, Sequence: s.Sequence},
-			RowCount:  s.RowCount, Size: s.Size, Checksum: s.Checksum,
+			RowCount:  s.RowCount, Size: s.Size, Checksum: s.Checksum, HasVersions: s.HasVersions,
 		})
 	}
 	if err := m.Validate(); err != nil {

@@ -33,6 +33,13 @@ type Segment struct {
 	RowCount int64
 	Size     int64
 	Checksum uint64
+	// HasVersions is set if the segment has a version column.
+	HasVersions bool
+}
+
+// HaveVersions reports whether one of segments has a version column.
+func HaveVersions(segments []Segment) bool {
+	return slices.ContainsFunc(segments, func(s Segment) bool { return s.HasVersions })
 }
 
 // Manifest is the sealed state of one shard. The zero value describes a shard that has never had an

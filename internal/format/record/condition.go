@@ -16,7 +16,10 @@ const (
 	reserveKeysFlag     = 1
 	parentFlag          = 2
 	noConditionFlag     = 4
-	parentSize          = 24
+	// The next two bits hold Condition.Dependency.
+	dependencyShift, dependencyMask = 3, 3
+	knownFlags                      = 1<<5 - 1
+	parentSize                      = 24
 )
 
 type extension struct {
@@ -24,10 +27,23 @@ type extension struct {
 	parent    *WriteID
 }
 
+// Dependency is what a conditional write has used of the stored rows, and so decides which later writes conflict with it.
+type Dependency uint8
+
+const (
+	// DependsOnRows conflicts with every write of one of its keys.
+	DependsOnRows Dependency = iota
+	// ExceedsVersions conflicts only with a write that gave one of its keys the version of its own row, or a higher one.
+	ExceedsVersions
+	// KeepsVersions conflicts only with a write that gave one of its keys a higher version than that of its own row.
+	KeepsVersions
+)
+
 // Condition marks a write whose rows were computed from stored rows. The log leader accepts the write
-// only if none of its keys, written or skipped, has been written after ReadPosition.
+// only if none of its keys, written or skipped, has had a conflicting write after ReadPosition.
 type Condition struct {
 	ReadPosition uint64
+	Dependency   Dependency
 	// ReserveKeys asks a leader that rejects the write to defer other writes of its keys until the next attempt.
 	ReserveKeys bool
 	// SkippedRows holds the indexes, among the request's rows of the shard, of those that the write omits.
@@ -103,6 +119,7 @@ func appendExtension(buffer []byte, w *Write) []byte {
 	if c == nil {
 		c, flags = &Condition{}, noConditionFlag
 	}
+	flags |= byte(c.Dependency) << dependencyShift
 	if c.ReserveKeys {
 		flags |= reserveKeysFlag
 	}
@@ -135,13 +152,14 @@ func (r *Record) decodeExtensions(offset int) error {
 		header, body := r.data[offset:], r.data[offset+extensionHeaderSize:]
 		setSize, hashCount, flags := int(binary.LittleEndian.Uint32(header[8:])), int(binary.LittleEndian.Uint32(header[12:])), header[16]
 		parentStart, hasParent := setSize+8*hashCount, flags&parentFlag != 0
-		if parentStart > len(body) || hasParent && parentStart+parentSize > len(body) || flags > reserveKeysFlag|parentFlag|noConditionFlag {
+		dependency := Dependency(flags >> dependencyShift & dependencyMask)
+		if parentStart > len(body) || hasParent && parentStart+parentSize > len(body) || flags > knownFlags || dependency > KeepsVersions {
 			return fmt.Errorf("%w: the extension of write %d has flags %#x, and %d bitmap bytes and %d hashes in %d bytes",
 				ErrMalformed, index, flags, setSize, hashCount, len(body))
 		}
 		// Feature version 4 stored the parent of a sequence fence without noConditionFlag.
 		if writeHeader, _ := r.GetWrite(index); flags&noConditionFlag == 0 && writeHeader.Kind != SequenceFence {
-			c := &Condition{ReadPosition: binary.LittleEndian.Uint64(header), ReserveKeys: flags&reserveKeysFlag != 0, SkippedRows: body[:setSize:setSize]}
+			c := &Condition{ReadPosition: binary.LittleEndian.Uint64(header), Dependency: dependency, ReserveKeys: flags&reserveKeysFlag != 0, SkippedRows: body[:setSize:setSize]}
 			for hashIndex := range hashCount {
 				c.SkippedKeyHashes = append(c.SkippedKeyHashes, binary.LittleEndian.Uint64(body[setSize+8*hashIndex:]))
 			}

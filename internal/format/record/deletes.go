@@ -4,7 +4,7 @@ package record
 func (r Record) AreRowsDeletes(start, end int) bool {
 	headers := r.data[r.rowHeadersStart():r.keysStart]
 	for index := start; index < end; index++ {
-		if headers[index*rowHeaderSize+4] != operationDelete {
+		if headers[index*rowHeaderSize+4]&^versionFlag != operationDelete {
 			return false
 		}
 	}

@@ -12,6 +12,9 @@ func (w *Write) EncodedSize() int {
 	for index := range w.Rows {
 		row := &w.Rows[index]
 		size += rowHeaderSize + len(row.Key) + len(row.Attributes) + len(row.Vector)
+		if row.Version != 0 {
+			size += versionSize
+		}
 	}
 	return size
 }
@@ -36,6 +39,11 @@ func (f Format) Append(buffer []byte, writes []Write) []byte {
 	visitRows(writes, func(row *Row) { buffer = appendRowHeader(buffer, f.getVectorSize(), row) })
 	visitRows(writes, func(row *Row) { buffer = append(buffer, row.Key...) })
 	visitRows(writes, func(row *Row) { buffer = append(buffer, row.Attributes...) })
+	visitRows(writes, func(row *Row) {
+		if row.Version != 0 {
+			buffer = binary.LittleEndian.AppendUint64(buffer, row.Version)
+		}
+	})
 	buffer = f.appendVectors(buffer, start, writes)
 	for index := range writes {
 		buffer = appendExtension(buffer, &writes[index])
@@ -69,6 +77,9 @@ func appendRowHeader(buffer []byte, vectorSize int, row *Row) []byte {
 	operation := byte(operationInsert)
 	if row.Deleted {
 		operation, vectorSize = operationDelete, 0
+	}
+	if row.Version != 0 {
+		operation |= versionFlag
 	}
 	if len(row.Key) > MaxFieldSize || len(row.Attributes) > MaxFieldSize || len(row.Vector) != vectorSize {
 		panic(fmt.Sprintf("record: row has %d key bytes, %d attribute bytes and %d vector bytes (expected %d)",

@@ -19,6 +19,9 @@ const (
 
 	operationInsert = 0
 	operationDelete = 1
+	// versionFlag is set in the operation of a row that has a version.
+	versionFlag = 0x80
+	versionSize = 8
 
 	// MaxFieldSize is the largest key or encoded attribute object that the format can hold.
 	MaxFieldSize = math.MaxUint16
@@ -53,6 +56,9 @@ type Row struct {
 	Attributes []byte
 	// Vector holds components of the collection's vectortype.Type. It is empty for a delete.
 	Vector []byte
+	// Version is the key's version from this row on, or 0 if it has none. The row with the highest position decides,
+	// so no consumer compares versions.
+	Version uint64
 }
 
 // Write is a header with its rows. A write without rows takes no position.
@@ -67,10 +73,10 @@ type Write struct {
 
 // Record is a validated view of encoded bytes. Rows alias those bytes.
 type Record struct {
-	data                                               []byte
-	keysStart, attributesStart, vectorStart, vectorEnd int
-	insertCount                                        int
-	hasEmptyWrites                                     bool
+	data                                                              []byte
+	keysStart, attributesStart, versionsStart, vectorStart, vectorEnd int
+	insertCount                                                       int
+	hasEmptyWrites                                                    bool
 	// extensions is indexed by write, or nil if no write has a condition or a parent.
 	extensions []extension
 }
@@ -98,11 +104,14 @@ func Decode(data []byte) (Record, error) {
 	if writtenRowCount != r.RowCount() {
 		return Record{}, fmt.Errorf("%w: writes hold %d rows, expected %d", ErrMalformed, writtenRowCount, r.RowCount())
 	}
-	var keyBytes, attributeBytes int
+	var keyBytes, attributeBytes, versionBytes int
 	for headers := data[r.rowHeadersStart():r.keysStart]; len(headers) > 0; headers = headers[rowHeaderSize:] {
 		keyBytes += int(binary.LittleEndian.Uint16(headers))
 		attributeBytes += int(binary.LittleEndian.Uint16(headers[2:]))
-		switch operation := headers[4]; operation {
+		if headers[4]&versionFlag != 0 {
+			versionBytes += versionSize
+		}
+		switch operation := headers[4]; operation &^ versionFlag {
 		case operationInsert:
 			r.insertCount++
 		case operationDelete:
@@ -111,7 +120,8 @@ func Decode(data []byte) (Record, error) {
 		}
 	}
 	r.attributesStart = r.keysStart + keyBytes
-	r.vectorStart = r.attributesStart + attributeBytes
+	r.versionsStart = r.attributesStart + attributeBytes
+	r.vectorStart = r.versionsStart + versionBytes
 	if err := r.findVectorEnd(); err != nil {
 		return Record{}, err
 	}
@@ -130,6 +140,9 @@ func (r Record) Bytes() []byte { return r.data }
 
 // HasEmptyWrites reports whether some write has no rows.
 func (r Record) HasEmptyWrites() bool { return r.hasEmptyWrites }
+
+// HasVersions reports whether some row has a version.
+func (r Record) HasVersions() bool { return r.vectorStart > r.versionsStart }
 
 // WriteCount returns the number of writes.
 func (r Record) WriteCount() int { return int(binary.LittleEndian.Uint32(r.data[4:])) }
@@ -183,8 +196,12 @@ func (r Record) yieldRows(includesVectors bool, yield func(int, Row) bool) {
 		}
 	}
 	headers, keys, attributes := r.data[r.rowHeadersStart():r.keysStart], r.data[r.keysStart:], r.data[r.attributesStart:]
+	versions := r.data[r.versionsStart:]
 	for index := 0; len(headers) > 0; index, headers = index+1, headers[rowHeaderSize:] {
-		row := Row{Deleted: headers[4] == operationDelete}
+		row := Row{Deleted: headers[4]&^versionFlag == operationDelete}
+		if headers[4]&versionFlag != 0 {
+			row.Version, versions = binary.LittleEndian.Uint64(versions), versions[versionSize:]
+		}
 		row.Key, keys = splitAt(keys, int(binary.LittleEndian.Uint16(headers)))
 		row.Attributes, attributes = splitAt(attributes, int(binary.LittleEndian.Uint16(headers[2:])))
 		if !row.Deleted {

@@ -29,6 +29,7 @@ func drawVector(t *rapid.T, format Format) []byte {
 func drawWrites(t *rapid.T, format Format) []Write {
 	rowGenerator := rapid.Custom(func(t *rapid.T) Row {
 		row := Row{Key: rapid.SliceOfN(rapid.Byte(), 1, 512).Draw(t, "key"), Deleted: rapid.Bool().Draw(t, "deleted"), Attributes: []byte{}}
+		row.Version = rapid.OneOf(rapid.Just[uint64](0), rapid.Uint64()).Draw(t, "version")
 		if !row.Deleted {
 			row.Attributes = rapid.SliceOf(rapid.Byte()).Draw(t, "attributes")
 			row.Vector = drawVector(t, format)
@@ -46,6 +47,7 @@ func drawCondition(t *rapid.T) *Condition {
 	return rapid.Ptr(rapid.Custom(func(t *rapid.T) Condition {
 		return Condition{
 			ReadPosition: rapid.Uint64().Draw(t, "read_position"), ReserveKeys: rapid.Bool().Draw(t, "reserve_keys"),
+			Dependency:       Dependency(rapid.IntRange(0, int(KeepsVersions)).Draw(t, "dependency")),
 			SkippedRows:      rapid.SliceOfN(rapid.Byte(), 1, 3).Draw(t, "skipped_rows"),
 			SkippedKeyHashes: rapid.SliceOfN(rapid.Uint64(), 1, 3).Draw(t, "skipped_key_hashes"),
 		}

@@ -26,13 +26,17 @@ func buildArrowSchema(f format, header Header) *arrow.Schema {
 	if header.VectorType != vectortype.Float32 {
 		vectorMetadata = arrow.NewMetadata([]string{"vector_type"}, []string{header.VectorType.String()})
 	}
-	return arrow.NewSchema([]arrow.Field{
+	fields := []arrow.Field{
 		{Name: "key", Type: arrow.BinaryTypes.String},
 		{Name: "position", Type: arrow.PrimitiveTypes.Uint64},
 		{Name: "deleted", Type: arrow.FixedWidthTypes.Boolean},
 		vectorFieldIndex: {Name: "vector", Type: vectorType, Metadata: vectorMetadata},
 		{Name: "attributes", Type: arrow.BinaryTypes.Binary},
-	}, nil)
+	}
+	if f == formatVersioned {
+		fields = append(fields, arrow.Field{Name: "version", Type: arrow.PrimitiveTypes.Uint64})
+	}
+	return arrow.NewSchema(fields, nil)
 }
 
 // buildArrowBatch wraps the buffers of batch without copying them.
@@ -52,6 +56,9 @@ func buildArrowBatch(schema *arrow.Schema, batch *Batch) arrow.RecordBatch {
 		addColumn([]arrow.ArrayData{elements}, arrow.GetBytes(batch.vectorOffsets))
 	}
 	addColumn(nil, arrow.GetBytes(batch.attributes.offsets), batch.attributes.data)
+	if batch.format == formatVersioned {
+		addColumn(nil, arrow.GetBytes(batch.versions))
+	}
 	return array.NewRecordBatch(schema, columns, int64(batch.RowCount()))
 }
 

@@ -40,6 +40,8 @@ type Batch struct {
 	// vectorOffsets counts list elements, and has one more element than the batch has rows. It is empty in formatFixedList.
 	vectorOffsets []int32
 	attributes    binaryColumn
+	// versions is empty except in formatVersioned.
+	versions []uint64
 }
 
 // RowCount returns the number of rows, tombstones included.
@@ -54,15 +56,23 @@ func (c *KeyColumns) IsDeleted(row int) bool { return bitutil.BitIsSet(c.deleted
 // GetAttributes returns the encoded attributes of a row, or nil if their offsets are invalid.
 func (b *Batch) GetAttributes(row int) []byte { return b.attributes.getValue(row) }
 
+// GetVersion returns the version of a row or a tombstone, or 0 if it has none.
+func (b *Batch) GetVersion(row int) uint64 {
+	if len(b.versions) == 0 {
+		return 0
+	}
+	return b.versions[row]
+}
+
 // HasVector reports whether Vectors includes a row. Only in format version 1 does it include tombstones, as zeros.
 func (b *Batch) HasVector(row int) bool { return b.format.storesVector(b.IsDeleted(row)) }
 
 // GetRow returns a row as it was in the log.
 func (b *Batch) GetRow(row int) record.Row {
 	if b.IsDeleted(row) {
-		return record.Row{Key: b.GetKey(row), Deleted: true}
+		return record.Row{Key: b.GetKey(row), Deleted: true, Version: b.GetVersion(row)}
 	}
-	return record.Row{Key: b.GetKey(row), Attributes: b.GetAttributes(row), Vector: b.getVector(row)}
+	return record.Row{Key: b.GetKey(row), Attributes: b.GetAttributes(row), Vector: b.getVector(row), Version: b.GetVersion(row)}
 }
 
 // GetVectorCount returns the number of vectors in Vectors.
@@ -72,7 +82,7 @@ func (b *Batch) getElementCount() int { return len(b.Vectors) / b.elementSize }
 
 func (b *Batch) getVector(row int) []byte {
 	start := row * b.listLength
-	if b.format == formatVariableList {
+	if b.format != formatFixedList {
 		start = int(b.vectorOffsets[row])
 	}
 	return b.Vectors[start*b.elementSize : (start+b.listLength)*b.elementSize]
@@ -80,9 +90,10 @@ func (b *Batch) getVector(row int) []byte {
 
 func (b *Batch) reset(f batchFormat) {
 	b.batchFormat, b.Positions, b.deleted, b.Vectors, b.vectorOffsets = f, b.Positions[:0], b.deleted[:0], b.Vectors[:0], b.vectorOffsets[:0]
-	if f.format == formatVariableList {
+	if f.format != formatFixedList {
 		b.vectorOffsets = append(b.vectorOffsets, 0)
 	}
+	b.versions = b.versions[:0]
 	b.keys.reset()
 	b.attributes.reset()
 }
@@ -97,8 +108,11 @@ func (b *Batch) appendRow(position uint64, row record.Row) {
 	} else if b.format.storesVector(true) {
 		b.Vectors = append(b.Vectors, make([]byte, b.listLength*b.elementSize)...)
 	}
-	if b.format == formatVariableList {
+	if b.format != formatFixedList {
 		b.vectorOffsets = append(b.vectorOffsets, int32(b.getElementCount()))
+	}
+	if b.format == formatVersioned {
+		b.versions = append(b.versions, row.Version)
 	}
 	b.Positions = append(b.Positions, position)
 	b.keys.appendValue(row.Key)
@@ -204,6 +218,7 @@ func decodeBatch(body []byte, layout batchLayout, start, end uint64) (Batch, err
 		vectorOffsets: arrow.GetData[int32](cursor.takeBuffer(layout.getVectorOffsetsSize())),
 		Vectors:       cursor.takeBuffer(layout.vectorBytes),
 		attributes:    cursor.takeBinaryColumn(layout.rowCount, layout.attributeBytes),
+		versions:      arrow.GetData[uint64](cursor.takeBuffer(layout.getVersionsSize())),
 	}
 	return batch, errors.Join(batch.validateVectorOffsets(), batch.attributes.validate("attributes"))
 }

@@ -14,6 +14,8 @@ const (
 	formatFixedList format = 1
 	// formatVariableList stores vectors in a list column, with an empty list for a tombstone.
 	formatVariableList format = 2
+	// formatVersioned is formatVariableList with a version column.
+	formatVersioned format = 3
 )
 
 // selectFormat needs no version for a type other than float32, whose collection was created at feature version 2 or later.
@@ -26,11 +28,14 @@ func selectFormat(version feature.Version, vectorType vectortype.Type) format {
 
 func (f format) storesVector(isDeleted bool) bool { return !isDeleted || f == formatFixedList }
 
-// getFixedRowSize returns the bytes of a row without its key and attributes: a position, offsets and the vector.
+// getFixedRowSize returns the bytes of a row without its key and attributes: a position, offsets, any version and the vector.
 func (f format) getFixedRowSize(vectorSize int, isDeleted bool) int {
 	size := 16
-	if f == formatVariableList {
+	if f != formatFixedList {
 		size += 4
+	}
+	if f == formatVersioned {
+		size += 8
 	}
 	if f.storesVector(isDeleted) {
 		size += vectorSize
@@ -40,6 +45,9 @@ func (f format) getFixedRowSize(vectorSize int, isDeleted bool) int {
 
 // GetRowSize returns the bytes that row adds to a segment that is written at a feature version.
 func GetRowSize(version feature.Version, recordFormat record.Format, row record.Row) int {
-	vectorType := recordFormat.VectorType
-	return selectFormat(version, vectorType).getFixedRowSize(vectorType.GetSize(recordFormat.Dimension), row.Deleted) + len(row.Key) + len(row.Attributes)
+	f := selectFormat(version, recordFormat.VectorType)
+	if row.Version != 0 {
+		f = formatVersioned
+	}
+	return f.getFixedRowSize(recordFormat.VectorType.GetSize(recordFormat.Dimension), row.Deleted) + len(row.Key) + len(row.Attributes)
 }

@@ -70,12 +70,19 @@ func (l batchLayout) getVectorOffsetsSize() int64 {
 	return 4 * (l.rowCount + 1)
 }
 
+func (l batchLayout) getVersionsSize() int64 {
+	if l.format != formatVersioned {
+		return 0
+	}
+	return 8 * l.rowCount
+}
+
 func (l batchLayout) getAttributeColumnOffset() int64 {
 	return l.getKeySectionSize() + padSize(l.getVectorOffsetsSize()) + padSize(l.vectorBytes)
 }
 
 func (l batchLayout) getBodySize() int64 {
-	return l.getAttributeColumnOffset() + padSize(4*(l.rowCount+1)) + padSize(l.attributeBytes)
+	return l.getAttributeColumnOffset() + padSize(4*(l.rowCount+1)) + padSize(l.attributeBytes) + l.getVersionsSize()
 }
 
 // encodeIndex returns the index up to, but excluding, the file checksum.
@@ -131,6 +138,7 @@ func readIndex(slice sliceFunc, fileSize int64) (index, error) {
 	result := index{format: stored.Format, entries: make([]indexEntry, stored.BatchCount), indexOffset: indexOffset, checksumOffset: footerOffset - checksumSize}
 	result.Header = Header{shard.ID{Collection: stored.Collection, Index: stored.ShardIndex}, int(stored.Dimension), stored.VectorType, stored.Start, stored.End}
 	result.Size, result.Checksum = fileSize, binary.LittleEndian.Uint64(checksums[checksumSize:])
+	result.HasVersions = stored.Format == formatVersioned
 	if err := result.validate(); err != nil {
 		return index{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -172,7 +180,7 @@ func readTrailer(slice sliceFunc, offset int64) (stored trailer, err error) {
 	if stored.Magic != trailerMagic {
 		return trailer{}, fmt.Errorf("%w: index magic is %q, expected %q", ErrCorrupt, stored.Magic, trailerMagic)
 	}
-	if stored.Reserved != 0 || stored.Format != formatVariableList && (stored.Format != formatFixedList || stored.VectorType != vectortype.Float32) {
+	if stored.Reserved != 0 || stored.Format != formatVariableList && stored.Format != formatVersioned && (stored.Format != formatFixedList || stored.VectorType != vectortype.Float32) {
 		return trailer{}, fmt.Errorf("%w: unsupported format version %d with vector type %v and reserved byte %d", ErrCorrupt, stored.Format, stored.VectorType, stored.Reserved)
 	}
 	return stored, nil

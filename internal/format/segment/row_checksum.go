@@ -11,6 +11,9 @@ import (
 func (b *Batch) ChecksumRows(table *crc32.Table, start, end int) (checksum uint32) {
 	checksum = crc32.Checksum(arrow.GetBytes(b.Positions[start:end]), table)
 	checksum = crc32.Update(checksum, table, b.deleted[start/8:(end+7)/8])
+	if len(b.versions) > 0 {
+		checksum = crc32.Update(checksum, table, arrow.GetBytes(b.versions[start:end]))
+	}
 	for _, column := range [...]*binaryColumn{&b.keys, &b.attributes} {
 		checksum = crc32.Update(checksum, table, arrow.GetBytes(column.offsets[start:end+1]))
 		if first, last := int(column.offsets[start]), int(column.offsets[end]); 0 <= first && first <= last && last <= len(column.data) {
@@ -20,9 +23,12 @@ func (b *Batch) ChecksumRows(table *crc32.Table, start, end int) (checksum uint3
 	return checksum
 }
 
-// AppendFieldRanges appends the memory of the positions, keys and attributes of the rows [start, end). It accepts corrupt offsets.
+// AppendFieldRanges appends the memory of the positions, versions, keys and attributes of the rows [start, end). It accepts corrupt offsets.
 func (b *Batch) AppendFieldRanges(ranges [][]byte, start, end int) [][]byte {
 	ranges = append(ranges, arrow.GetBytes(b.Positions[start:end]))
+	if len(b.versions) > 0 {
+		ranges = append(ranges, arrow.GetBytes(b.versions[start:end]))
+	}
 	for _, column := range [...]*binaryColumn{&b.keys, &b.attributes} {
 		ranges = append(ranges, arrow.GetBytes(column.offsets[start:end+1]))
 		if first, last := int(column.offsets[start]), int(column.offsets[end]); 0 <= first && first <= last && last <= len(column.data) {
@@ -35,7 +41,7 @@ func (b *Batch) AppendFieldRanges(ranges [][]byte, start, end int) [][]byte {
 // PrefetchRow loads a byte of the row from each column that ChecksumRows reads, and returns their meaningless sum.
 // It accepts corrupt offsets.
 func (b *Batch) PrefetchRow(row int) byte {
-	return byte(b.Positions[row]) + b.deleted[row/8] + b.keys.loadFirstByte(row) + b.attributes.loadFirstByte(row)
+	return byte(b.Positions[row]+b.GetVersion(row)) + b.deleted[row/8] + b.keys.loadFirstByte(row) + b.attributes.loadFirstByte(row)
 }
 
 func (c *binaryColumn) loadFirstByte(row int) byte {

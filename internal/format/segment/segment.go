@@ -43,19 +43,21 @@ type Metadata struct {
 	RowCount int64
 	Size     int64
 	Checksum uint64
+	// HasVersions is set if the segment has a version column.
+	HasVersions bool
 }
 
 // Describe returns the manifest entry of the segment as a seal.
 func (m Metadata) Describe() manifest.Segment {
 	return manifest.Segment{
 		SegmentID: manifest.SegmentID{Start: m.Start, End: m.End},
-		RowCount:  m.RowCount, Size: m.Size, Checksum: m.Checksum,
+		RowCount:  m.RowCount, Size: m.Size, Checksum: m.Checksum, HasVersions: m.HasVersions,
 	}
 }
 
 // Verify checks that the segment is the one that entry, from the manifest of shardID, describes.
 func (m Metadata) Verify(shardID shard.ID, dimension int, vectorType vectortype.Type, entry manifest.Segment) error {
-	expected := Metadata{Header{shardID, dimension, vectorType, entry.Start, entry.End}, entry.RowCount, entry.Size, entry.Checksum}
+	expected := Metadata{Header{shardID, dimension, vectorType, entry.Start, entry.End}, entry.RowCount, entry.Size, entry.Checksum, entry.HasVersions}
 	if m != expected {
 		return fmt.Errorf("%w: file is %+v, expected %+v", ErrCorrupt, m, expected)
 	}

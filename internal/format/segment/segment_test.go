@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -26,7 +27,7 @@ var featureVersions = []feature.Version{feature.Version1, feature.Version2}
 
 // testRow is a comparable copy of a row.
 type testRow struct {
-	position                uint64
+	position, version       uint64
 	deleted                 bool
 	key, attributes, vector string
 }
@@ -35,9 +36,12 @@ func encodeRows(t require.TestingT, header Header, version feature.Version, body
 	var buffer bytes.Buffer
 	writer := NewWriter(&buffer, header, version)
 	writer.targetBodySize = bodySize
+	if slices.ContainsFunc(rows, func(row testRow) bool { return row.version != 0 }) {
+		writer.EnableVersions()
+	}
 	for _, row := range rows {
 		require.NoError(t, writer.Append(row.position,
-			record.Row{Key: []byte(row.key), Deleted: row.deleted, Attributes: []byte(row.attributes), Vector: []byte(row.vector)}))
+			record.Row{Key: []byte(row.key), Deleted: row.deleted, Attributes: []byte(row.attributes), Vector: []byte(row.vector), Version: row.version}))
 	}
 	entry, err := writer.Close()
 	require.NoError(t, err)
@@ -47,7 +51,7 @@ func encodeRows(t require.TestingT, header Header, version feature.Version, body
 func appendBatchRows(rows []testRow, batch *Batch) []testRow {
 	for index, position := range batch.Positions {
 		row := batch.GetRow(index)
-		rows = append(rows, testRow{position, row.Deleted, string(row.Key), string(row.Attributes), string(row.Vector)})
+		rows = append(rows, testRow{position, row.Version, row.Deleted, string(row.Key), string(row.Attributes), string(row.Vector)})
 	}
 	return rows
 }
@@ -114,6 +118,9 @@ func readRowsWithArrow(data []byte) (rows []testRow, err error) {
 				deleted:    batch.Column(2).(*array.Boolean).Value(index),
 				attributes: string(batch.Column(4).(*array.Binary).Value(index)),
 			}
+			if batch.NumCols() > 5 {
+				row.version = batch.Column(5).(*array.Uint64).Value(index)
+			}
 			if start, end := vectors.ValueOffsets(index); !row.deleted {
 				components := vectors.ListValues()
 				size := int64(components.DataType().(arrow.FixedWidthDataType).Bytes())
@@ -130,8 +137,9 @@ func TestAllReadersReturnTheWrittenRows(t *testing.T) {
 		start := rapid.Uint64Max(1<<40).Draw(t, "start")
 		header := Header{shard.ID{Collection: 7, Index: 3}, rapid.IntRange(1, 9).Draw(t, "dimension"), vectortype.Type(rapid.IntRange(0, int(vectortype.Int8)).Draw(t, "vector_type")), start, start + 1}
 		var expected []testRow
+		versions := rapid.SampledFrom([]*rapid.Generator[uint64]{rapid.Just[uint64](0), rapid.Uint64()}).Draw(t, "versions")
 		for range rapid.IntRange(0, 150).Draw(t, "row_count") {
-			row := testRow{position: header.End, key: rapid.String().Draw(t, "key"), deleted: rapid.Bool().Draw(t, "deleted")}
+			row := testRow{position: header.End, version: versions.Draw(t, "version"), key: rapid.String().Draw(t, "key"), deleted: rapid.Bool().Draw(t, "deleted")}
 			if !row.deleted {
 				row.attributes = string(rapid.SliceOf(rapid.Byte()).Draw(t, "attributes"))
 				row.vector = string(rapid.SliceOfN(rapid.Byte(), header.getVectorSize(), header.getVectorSize()).Draw(t, "vector"))
@@ -156,6 +164,11 @@ func TestAllReadersReturnTheWrittenRows(t *testing.T) {
 	})
 }
 
+func TestWriterWithoutVersionColumnRejectsVersion(t *testing.T) {
+	writer := NewWriter(io.Discard, Header{Dimension: 1, End: 1}, feature.Latest)
+	require.ErrorContains(t, writer.Append(1, record.Row{Key: []byte("key"), Deleted: true, Version: 7}), "no version column")
+}
+
 func encodeSample(t require.TestingT, version feature.Version, dimension, rowCount int, bodySize int64) []byte {
 	rows := make([]testRow, rowCount)
 	for index := range rows {
@@ -169,6 +182,9 @@ func encodeSample(t require.TestingT, version feature.Version, dimension, rowCou
 }
 
 func TestDecodeDetectsEveryBitFlipAndTruncation(t *testing.T) {
+	versioned, _ := encodeRows(t, Header{Dimension: 1, End: 2}, feature.Latest, 100,
+		[]testRow{{position: 1, version: 7, key: "live", vector: "1234"}, {position: 2, version: 8, key: "deleted", deleted: true}})
+	checkBitFlipsAndTruncations(t, versioned)
 	for _, version := range featureVersions {
 		checkBitFlipsAndTruncations(t, encodeSample(t, version, 2, 5, 100))
 	}

@@ -56,9 +56,24 @@ func NewWriter(output io.Writer, header Header, version feature.Version) *Writer
 	// Growing a new batch row by row would allocate about five times its final size.
 	batchRowCount := min(header.End-header.Start, uint64(TargetBatchSize/header.getVectorSize()+1))
 	w.batch.Vectors = slices.Grow(w.batch.Vectors, int(batchRowCount)*header.getVectorSize())
-	w.schema = buildArrowSchema(w.format, header)
-	w.arrowWriter, w.err = ipc.NewFileWriter(&w.output, ipc.WithSchema(w.schema))
+	w.createArrowWriter()
 	return w
+}
+
+// createArrowWriter writes nothing, because Arrow's writer starts the file with the first batch.
+func (w *Writer) createArrowWriter() {
+	w.schema = buildArrowSchema(w.format, w.header)
+	w.arrowWriter, w.err = ipc.NewFileWriter(&w.output, ipc.WithSchema(w.schema))
+}
+
+// EnableVersions adds the version column, without which Append rejects a row that has a version. It must precede Append.
+// Only a cluster with feature version 5 has such rows.
+func (w *Writer) EnableVersions() {
+	if w.err == nil {
+		w.format = formatVersioned
+		w.batch.reset(w.header.getBatchFormat(w.format))
+		w.createArrowWriter()
+	}
 }
 
 // Append copies one row. Positions must ascend within the header's range.
@@ -84,6 +99,8 @@ func (w *Writer) validateRow(position uint64, row record.Row) error {
 		return fmt.Errorf("position %d is outside (%d, %d]", position, w.lastPosition, w.header.End)
 	case !row.Deleted && len(row.Vector) != w.header.getVectorSize():
 		return fmt.Errorf("position %d has %d vector bytes, expected %d", position, len(row.Vector), w.header.getVectorSize())
+	case row.Version != 0 && w.format != formatVersioned:
+		return fmt.Errorf("position %d has the version %d, but the segment has no version column", position, row.Version)
 	case max(len(row.Key), len(row.Attributes)) > record.MaxFieldSize:
 		return fmt.Errorf("position %d has %d key bytes and %d attribute bytes; the limit is %d",
 			position, len(row.Key), len(row.Attributes), record.MaxFieldSize)
@@ -103,7 +120,7 @@ func (w *Writer) writeBatch() error {
 		RowCount:   uint32(layout.rowCount), KeyBytes: uint32(layout.keyBytes), AttributeBytes: uint32(layout.attributeBytes),
 		OmittedVectorCount: uint32(batch.RowCount() - batch.GetVectorCount()),
 		KeyChecksum:        hashBuffers(batch.getKeyBuffers()...),
-		ValueChecksum:      hashBuffers(arrow.GetBytes(batch.vectorOffsets), batch.Vectors, arrow.GetBytes(batch.attributes.offsets), batch.attributes.data),
+		ValueChecksum:      hashBuffers(arrow.GetBytes(batch.vectorOffsets), batch.Vectors, arrow.GetBytes(batch.attributes.offsets), batch.attributes.data, arrow.GetBytes(batch.versions)),
 	})
 	w.writeKeySection(w.entries[len(w.entries)-1])
 	batch.reset(batch.batchFormat)
@@ -144,7 +161,7 @@ func (w *Writer) Close() (manifest.Segment, error) {
 		return manifest.Segment{}, err
 	}
 	_, _ = w.keyOutput.Write(tail)
-	return Metadata{w.header, w.rowCount, w.output.size + int64(len(tail)), checksum}.Describe(), nil
+	return Metadata{w.header, w.rowCount, w.output.size + int64(len(tail)), checksum, w.format == formatVersioned}.Describe(), nil
 }
 
 // encodeTail returns the bytes after the last batch, with the index inserted before the Arrow footer.

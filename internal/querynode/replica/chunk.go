@@ -17,6 +17,7 @@ const (
 	slotSize = 12
 	// keyLengthSize is what a tombstone occupies besides its key.
 	keyLengthSize   = 2
+	versionSize     = 8
 	vectorAlignment = 64
 )
 
@@ -25,8 +26,8 @@ const (
 //	| slots -> | quantized codes -> | vectors ->        <- keys and attributes |
 //
 // Only inserts are rows. A delete has no slot or vector: it is its key and the key's length, between the fields
-// of the adjacent inserts. The buffer holds no pointers, so a byte-for-byte copy of it, such as a spill file, is
-// the same chunk.
+// of the adjacent inserts. In a chunk with versions, the fields of each write end with its version. The buffer holds
+// no pointers, so a byte-for-byte copy of it, such as a spill file, is the same chunk.
 type Chunk struct {
 	referenceCount
 	space         vector.Space
@@ -38,6 +39,8 @@ type Chunk struct {
 	codes         []byte
 	block         *vector.Block
 	isSpilled     bool
+	// versionSize is 0 in a chunk without versions.
+	versionSize int
 	// checksums is nil unless the chunk is spilled.
 	checksums *rowChecksums
 
@@ -90,12 +93,12 @@ func (c *Chunk) getUsedSize() int {
 	return getChunkSize(c.space, c.getRowCount()) + len(c.data) - c.fieldsStart
 }
 
-// getFieldSize returns the bytes that a write occupies at the end of a chunk's buffer.
-func getFieldSize(write *record.Row) int {
+// getFieldSize returns the bytes that a write occupies at the end of the buffer of a chunk with the given versionSize.
+func getFieldSize(write *record.Row, versionSize int) int {
 	if write.Deleted {
-		return len(write.Key) + keyLengthSize
+		return len(write.Key) + keyLengthSize + versionSize
 	}
-	return len(write.Key) + len(write.Attributes)
+	return len(write.Key) + len(write.Attributes) + versionSize
 }
 
 func (c *Chunk) hasCapacity(write *record.Row) bool {
@@ -103,12 +106,16 @@ func (c *Chunk) hasCapacity(write *record.Row) bool {
 	if !write.Deleted {
 		vectorBytes += c.vectorSize
 	}
-	return vectorBytes <= len(c.vectors) && c.vectorsStart+vectorBytes+getFieldSize(write) <= c.fieldsStart
+	return vectorBytes <= len(c.vectors) && c.vectorsStart+vectorBytes+getFieldSize(write, c.versionSize) <= c.fieldsStart &&
+		(write.Version == 0 || c.versionSize > 0)
 }
 
 // appendWrite requires hasCapacity.
 func (c *Chunk) appendWrite(write *record.Row) {
-	c.fieldsStart -= getFieldSize(write)
+	if c.versionSize > 0 {
+		binary.LittleEndian.PutUint64(c.data[c.fieldsStart-versionSize:], write.Version)
+	}
+	c.fieldsStart -= getFieldSize(write, c.versionSize)
 	keyEnd := c.fieldsStart + copy(c.data[c.fieldsStart:], write.Key)
 	if write.Deleted {
 		binary.LittleEndian.PutUint16(c.data[keyEnd:], uint16(len(write.Key)))
@@ -140,10 +147,11 @@ func (c *Chunk) iterateWrites(lastPosition uint64) iter.Seq2[uint64, record.Row]
 			if row < rowCount && c.getPosition(row) == position {
 				write = record.Row{Key: c.GetKey(row), Attributes: c.GetAttributes(row), Vector: c.getVectorBytes(row)}
 				row++
-			} else if keyEnd := fieldsEnd - keyLengthSize; keyEnd >= 0 {
+			} else if keyEnd := fieldsEnd - c.versionSize - keyLengthSize; keyEnd >= 0 {
 				write.Key = c.data[max(0, keyEnd-int(binary.LittleEndian.Uint16(c.data[keyEnd:]))):keyEnd]
 			}
-			if fieldsEnd -= getFieldSize(&write); fieldsEnd < 0 || !yield(position, write) {
+			write.Version = c.readVersion(fieldsEnd)
+			if fieldsEnd -= getFieldSize(&write, c.versionSize); fieldsEnd < 0 || !yield(position, write) {
 				return
 			}
 		}
@@ -198,11 +206,27 @@ func (c *Chunk) GetAttributes(row int) []byte {
 	return c.data[start:end:end]
 }
 
-// ChecksumRows returns a checksum of the slots, keys and attributes of the rows [start, end). It accepts corrupt slots.
+// GetVersion returns the version of the row at index row, or 0. Like GetKey, it accepts a corrupt slot.
+func (c *Chunk) GetVersion(row int) uint64 { return c.readVersion(c.getFieldsEnd(row)) }
+
+func (c *Chunk) getFieldsEnd(row int) int {
+	_, _, attributesEnd := c.getFieldOffsets(row)
+	return attributesEnd + c.versionSize
+}
+
+// readVersion returns the version of the write whose fields end at the offset fieldsEnd.
+func (c *Chunk) readVersion(fieldsEnd int) uint64 {
+	if c.versionSize == 0 || fieldsEnd < versionSize || fieldsEnd > len(c.data) {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(c.data[fieldsEnd-versionSize:])
+}
+
+// ChecksumRows returns a checksum of the slots, keys, attributes and versions of the rows [start, end). It accepts corrupt slots.
 func (c *Chunk) ChecksumRows(table *crc32.Table, start, end int) uint32 {
 	checksum := crc32.Checksum(c.data[start*slotSize:end*slotSize], table)
 	fieldsStart, _, _ := c.getFieldOffsets(end - 1)
-	if _, _, fieldsEnd := c.getFieldOffsets(start); fieldsStart <= fieldsEnd && fieldsEnd <= len(c.data) {
+	if fieldsEnd := c.getFieldsEnd(start); fieldsStart <= fieldsEnd && fieldsEnd <= len(c.data) {
 		checksum = crc32.Update(checksum, table, c.data[fieldsStart:fieldsEnd])
 	}
 	return checksum
@@ -212,7 +236,7 @@ func (c *Chunk) ChecksumRows(table *crc32.Table, start, end int) uint32 {
 func (c *Chunk) AppendFieldRanges(ranges [][]byte, start, end int) [][]byte {
 	ranges = append(ranges, c.data[start*slotSize:end*slotSize])
 	fieldsStart, _, _ := c.getFieldOffsets(end - 1)
-	if _, _, fieldsEnd := c.getFieldOffsets(start); fieldsStart <= fieldsEnd && fieldsEnd <= len(c.data) {
+	if fieldsEnd := c.getFieldsEnd(start); fieldsStart <= fieldsEnd && fieldsEnd <= len(c.data) {
 		ranges = append(ranges, c.data[fieldsStart:fieldsEnd])
 	}
 	return ranges

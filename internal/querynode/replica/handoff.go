@@ -47,6 +47,7 @@ func (r *Replica) Install(m manifest.Manifest, segments []*Segment) error {
 	}
 	r.replaceLayout(m, slices.Clone(segments), slices.Clone(chunks))
 	r.index.shrink()
+	r.tombstones.prune(&r.superseded)
 	return nil
 }
 

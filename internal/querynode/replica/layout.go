@@ -15,6 +15,7 @@ import (
 type rowFields interface {
 	GetKey(row int) []byte
 	GetAttributes(row int) []byte
+	GetVersion(row int) uint64
 	getPosition(row int) uint64
 	// findRow returns the index of the first row at or after position, which must not precede the batch or chunk.
 	findRow(position uint64) (row int, isStored bool)

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -75,6 +76,7 @@ func (m *model) appendRecord(t *rapid.T) {
 	rows := make([]record.Row, rapid.IntRange(1, 40).Draw(t, "rowCount"))
 	// A size of -1 selects a delete.
 	attributeSizes := rapid.SampledFrom([][]int{{0, 0, 9, 700, -1}, {0, 0, 9, 700, -1}, {-1}}).Draw(t, "attributeSizes")
+	maxVersion := rapid.SampledFrom([]uint64{0, 0, 0, math.MaxUint64}).Draw(t, "maxVersion")
 	for index := range rows {
 		keyIndex := rapid.IntRange(0, m.keyCount-1).Draw(t, "keyIndex")
 		if attributeSize := rapid.SampledFrom(attributeSizes).Draw(t, "attributeSize"); attributeSize < 0 {
@@ -82,6 +84,7 @@ func (m *model) appendRecord(t *rapid.T) {
 		} else {
 			rows[index] = m.newInsert(keyIndex, int(m.log.Head())+index, attributeSize)
 		}
+		rows[index].Version = rapid.Uint64Max(maxVersion).Draw(t, "version")
 	}
 	m.log.Append(rows...)
 }
@@ -163,6 +166,31 @@ func (m *model) advanceSpill(t *rapid.T) {
 	m.spillingChunks = m.replica.RetainFrozenChunks(rapid.IntRange(0, 20_000).Draw(t, "maxBytes"))
 }
 
+// loadPositions returns a test of whether entry stores a position.
+func (m *model) loadPositions(t require.TestingT, entry manifest.Segment) (isStored func(uint64) bool) {
+	file, err := segment.Decode(m.objects[entry.SegmentID])
+	require.NoError(t, err)
+	return func(position uint64) bool {
+		return slices.ContainsFunc(file.Batches, func(batch segment.Batch) bool { return slices.Contains(batch.Positions, position) })
+	}
+}
+
+// checkDeletedVersions expects the version of each key's last write, if that is a delete that view stores.
+func (m *model) checkDeletedVersions(t require.TestingT, view replica.View) {
+	lastPositions := map[string]uint64{}
+	for position := uint64(1); position <= view.Applied() && m.keyCount > 0; position++ {
+		lastPositions[string(m.log.GetRow(position).Key)] = position
+	}
+	for key, position := range lastPositions {
+		row, segments := m.log.GetRow(position), view.Manifest().Segments
+		index := slices.IndexFunc(segments, func(entry manifest.Segment) bool { return position <= entry.End })
+		if !row.Deleted || index >= 0 && !m.loadPositions(t, segments[index])(position) {
+			row.Version = 0
+		}
+		require.Equal(t, row.Version, m.replica.FindDeletedVersion(row.Key), "key %s", key)
+	}
+}
+
 func (m *model) checkReplica(t require.TestingT) {
 	view := m.replica.AcquireView()
 	defer view.Release()
@@ -171,13 +199,10 @@ func (m *model) checkReplica(t require.TestingT) {
 	for index := range m.keyCount {
 		require.Equal(t, livePositions[string(formatKey(index))], m.replica.FindPosition(formatKey(index)))
 	}
+	m.checkDeletedVersions(t, view)
 	for _, entry := range m.getLatestManifest().Segments {
 		if entry.End <= view.Applied() {
-			file, err := segment.Decode(m.objects[entry.SegmentID])
-			require.NoError(t, err)
-			isStored := func(position uint64) bool {
-				return slices.ContainsFunc(file.Batches, func(batch segment.Batch) bool { return slices.Contains(batch.Positions, position) })
-			}
+			isStored := m.loadPositions(t, entry)
 			var encoded bytes.Buffer
 			require.NoError(t, view.WriteSegment(&encoded, m.log.ShardID, entry, isStored, m.log.FeatureVersion))
 			require.Equal(t, m.objects[entry.SegmentID], encoded.Bytes())

@@ -44,6 +44,7 @@ func (r *Replica) Rebuild(m manifest.Manifest, segments []*Segment) {
 	}
 	r.applied = m.Checkpoint
 	r.index.shrink()
+	r.tombstones.prune(&r.superseded)
 }
 
 // indexSegment indexes the rows of s after the applied position.
@@ -56,7 +57,7 @@ func (r *Replica) indexSegment(s *Segment) {
 		}
 		firstRow, _ := slices.BinarySearch(batch.Positions, r.applied+1)
 		for row := firstRow; row < batch.RowCount(); row++ {
-			r.indexRow(batch.GetKey(row), batch.Positions[row], batch.IsDeleted(row))
+			r.indexRow(batch.GetKey(row), batch.Positions[row], batch.IsDeleted(row), batch.GetVersion(row))
 		}
 	}
 }

@@ -16,6 +16,9 @@ import (
 // node has the same encoder and feature version, so the caller must verify them.
 func (v View) WriteSegment(output io.Writer, shardID shard.ID, entry manifest.Segment, isStored func(position uint64) bool, version feature.Version) error {
 	writer := segment.NewWriter(output, segment.Header{Shard: shardID, Dimension: v.space.Dimension, VectorType: v.space.Type, Start: entry.Start, End: entry.End}, version)
+	if entry.HasVersions {
+		writer.EnableVersions()
+	}
 	appendRow := func(position uint64, row record.Row) error {
 		if position <= entry.Start || position > entry.End || !isStored(position) {
 			return nil

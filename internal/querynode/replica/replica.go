@@ -47,9 +47,12 @@ type Replica struct {
 	// deleted rows and tombstones). Neither holds a position that is no longer stored.
 	index      keyIndex
 	superseded positionSet
+	tombstones tombstoneIndex
 	// activeChunk is nil or the last chunk of layout. All other chunks are frozen.
 	activeChunk   *Chunk
 	nextChunkSize int
+	// versionSize is that of new chunks. It is 0 until a row with a version is applied.
+	versionSize int
 	// corruption is the latest argument of config.ReportCorruption. Views share it.
 	corruption *atomic.Pointer[error]
 }
@@ -85,19 +88,23 @@ func (r *Replica) Apply(firstPosition uint64, committed record.Record) error {
 	if err := committed.CheckVectors(r.config.Space.Dimension, r.config.Space.Type); err != nil {
 		return fmt.Errorf("record at position %d has %w", firstPosition, err)
 	}
+	if committed.HasVersions() {
+		r.versionSize = versionSize
+	}
 	for _, row := range committed.Rows() {
 		if r.activeChunk == nil || !r.activeChunk.hasCapacity(&row) {
-			r.startChunk(getFieldSize(&row))
+			r.startChunk(getFieldSize(&row, r.versionSize))
 		}
 		r.activeChunk.appendWrite(&row)
 		r.applied++
-		r.indexRow(row.Key, r.applied, row.Deleted)
+		r.indexRow(row.Key, r.applied, row.Deleted, row.Version)
 	}
 	r.activeChunk.block.Extend(r.activeChunk.getRowCount())
 	return nil
 }
 
-func (r *Replica) indexRow(key []byte, position uint64, isDeleted bool) {
+func (r *Replica) indexRow(key []byte, position uint64, isDeleted bool, version uint64) {
+	r.tombstones.recordWrite(key, position, isDeleted, version)
 	var previous uint64
 	if isDeleted {
 		previous = r.index.remove(r.config.HashKey(key), key, r)
@@ -125,6 +132,7 @@ func (r *Replica) startChunk(fieldSize int) {
 	data := allocator.Allocate(max(r.nextChunkSize, roundUpToPowerOfTwo(getChunkSize(space, 1)+fieldSize)))
 	capacity := getChunkCapacity(space, len(data)-fieldSize)
 	r.activeChunk = newChunk(space, r.applied+1, capacity, data, func() { allocator.Free(data) })
+	r.activeChunk.versionSize = r.versionSize
 	r.replaceLayout(r.layout.manifest, r.layout.segments, append(slices.Clip(r.layout.chunks), r.activeChunk))
 	r.activeChunk.Release()
 }
@@ -172,8 +180,10 @@ func (r *Replica) IsSpilled(position uint64) bool {
 	})
 }
 
-// GetKeyIndexBytes returns the memory of the key index in constant time.
-func (r *Replica) GetKeyIndexBytes() int64 { return r.index.getByteCount() }
+// GetKeyIndexBytes returns the memory of the key index and the tombstone index in constant time.
+func (r *Replica) GetKeyIndexBytes() int64 {
+	return r.index.getByteCount() + r.tombstones.getByteCount()
+}
 
 // Statistics describes the size of a replica.
 type Statistics struct {

@@ -59,6 +59,24 @@ func TestDeletesCostAboutTheirKeys(t *testing.T) {
 	m.checkReplica(t)
 }
 
+func TestDroppedTombstonesFreeTheirVersions(t *testing.T) {
+	m := newModel(2, 0, 0)
+	rows := make([]record.Row, 1000)
+	for index := range rows {
+		rows[index] = record.Row{Key: formatKey(index), Deleted: true, Version: 7}
+	}
+	m.log.Append(rows...)
+	m.applyRecords(t, 1)
+	m.sealRecords(t, 1)
+	require.NoError(t, m.installManifest(t, m.getLatestManifest()))
+	require.EqualValues(t, 7, m.replica.FindDeletedVersion(formatKey(0)))
+	require.Positive(t, m.replica.GetKeyIndexBytes())
+	m.compactSegments(t, 0, 1)
+	require.NoError(t, m.installManifest(t, m.getLatestManifest()))
+	require.Zero(t, m.replica.FindDeletedVersion(formatKey(0)))
+	require.Zero(t, m.replica.GetKeyIndexBytes())
+}
+
 func TestHandoffFreesChunksAfterLastView(t *testing.T) {
 	m := newModel(2, 1, 0)
 	m.log.Append(m.newInsert(0, 1, 0))

@@ -85,6 +85,8 @@ func (s *sealedRows) GetKey(row int) []byte { return s.batch.GetKey(s.getBatchRo
 
 func (s *sealedRows) GetAttributes(row int) []byte { return s.batch.GetAttributes(s.getBatchRow(row)) }
 
+func (s *sealedRows) GetVersion(row int) uint64 { return s.batch.GetVersion(s.getBatchRow(row)) }
+
 func (s *sealedRows) PrefetchRow(row int) byte { return s.batch.PrefetchRow(s.getBatchRow(row)) }
 
 func (s *sealedRows) ChecksumRows(table *crc32.Table, start, end int) uint32 {

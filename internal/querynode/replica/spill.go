@@ -43,7 +43,7 @@ func SpillChunks(chunks []*Chunk, scratch *[]byte, storeData func([]byte) ([]byt
 		return nil, err
 	}
 	spilled := newChunk(merged.space, merged.firstPosition, merged.getRowCount(), data, freeData)
-	spilled.isSpilled, spilled.fieldsStart = true, merged.fieldsStart
+	spilled.isSpilled, spilled.fieldsStart, spilled.versionSize = true, merged.fieldsStart, merged.versionSize
 	spilled.rowCount.Store(merged.rowCount.Load())
 	spilled.deleteCount.Store(merged.deleteCount.Load())
 	spilled.block = vector.OpenBlock(merged.space, spilled.vectors, spilled.codes)
@@ -53,13 +53,15 @@ func SpillChunks(chunks []*Chunk, scratch *[]byte, storeData func([]byte) ([]byt
 }
 
 func mergeChunks(chunks []*Chunk, buffer *[]byte) *Chunk {
-	rowCount, fieldBytes := 0, 0
+	// A replica that has had a chunk with versions starts no other kind.
+	rowCount, fieldBytes, versionSize := 0, 0, chunks[len(chunks)-1].versionSize
 	for _, c := range chunks {
-		rowCount, fieldBytes = rowCount+c.getRowCount(), fieldBytes+len(c.data)-c.fieldsStart
+		rowCount, fieldBytes = rowCount+c.getRowCount(), fieldBytes+len(c.data)-c.fieldsStart+int(c.getWriteCount())*(versionSize-c.versionSize)
 	}
 	size := getChunkSize(chunks[0].space, rowCount) + fieldBytes
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
 	merged := newChunk(chunks[0].space, chunks[0].firstPosition, rowCount, *buffer, func() {})
+	merged.versionSize = versionSize
 	for _, c := range chunks {
 		for _, write := range c.iterateWrites(c.getLastPosition()) {
 			merged.appendWrite(&write)

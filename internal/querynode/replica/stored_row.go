@@ -71,6 +71,9 @@ func (r StoredRow) GetKey() []byte { return r.part.fields.GetKey(r.row) }
 // GetAttributes returns the row's encoded attributes, without verifying them.
 func (r StoredRow) GetAttributes() []byte { return r.part.fields.GetAttributes(r.row) }
 
+// GetVersion returns the row's version, or 0 if it has none, without verifying it.
+func (r StoredRow) GetVersion() uint64 { return r.part.fields.GetVersion(r.row) }
+
 // GetView returns the view in which the row was found.
 func (r StoredRow) GetView() *View { return r.view }
 

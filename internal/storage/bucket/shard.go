@@ -129,7 +129,7 @@ func (s Shard) verifyObject(ctx context.Context, id manifest.SegmentID, requires
 	entry := manifest.Segment{SegmentID: id, RowCount: int64(id.End - id.Start), Size: size}
 	reader, err := s.openObject(ctx, key, size)
 	if err == nil {
-		if entry.Checksum = reader.Checksum; !requiresEveryPosition {
+		if entry.Checksum, entry.HasVersions = reader.Checksum, reader.HasVersions; !requiresEveryPosition {
 			entry.RowCount = reader.RowCount
 		}
 		err = reader.Verify(s.ID, s.Dimension, s.VectorType, entry)

@@ -182,14 +182,16 @@ func (x *Manifest) GetCheckpointIndex() uint64 {
 }
 
 type Segment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	RowCount      int64                  `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	Size          int64                  `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      uint64                 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Start    uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End      uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	RowCount int64                  `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	Size     int64                  `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum uint64                 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Needs feature version 5.
+	HasVersions   bool `protobuf:"varint,15,opt,name=has_versions,json=hasVersions,proto3" json:"has_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +275,13 @@ func (x *Segment) GetChecksum() uint64 {
 	return 0
 }
 
+func (x *Segment) GetHasVersions() bool {
+	if x != nil {
+		return x.HasVersions
+	}
+	return false
+}
+
 var File_internal_format_manifest_manifestpb_manifest_proto protoreflect.FileDescriptor
 
 const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
@@ -296,7 +305,7 @@ const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x16oldest_garbage_unix_ms\x18\f \x01(\x03R\x13oldestGarbageUnixMs\x123\n" +
 	"\x16newest_garbage_unix_ms\x18\r \x01(\x03R\x13newestGarbageUnixMs\x12'\n" +
 	"\x0fcheckpoint_term\x18\x0e \x01(\x04R\x0echeckpointTerm\x12)\n" +
-	"\x10checkpoint_index\x18\x0f \x01(\x04R\x0fcheckpointIndex\"\xb0\x01\n" +
+	"\x10checkpoint_index\x18\x0f \x01(\x04R\x0fcheckpointIndex\"\xd3\x01\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x14\n" +
@@ -304,7 +313,8 @@ const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x03R\browCount\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\x03R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\a \x01(\x06R\bchecksumBHZFgithub.com/gunnarsen-visual/veclog/internal/format/manifest/manifestpbb\x06proto3"
+	"\bchecksum\x18\a \x01(\x06R\bchecksum\x12!\n" +
+	"\fhas_versions\x18\x0f \x01(\bR\vhasVersionsBHZFgithub.com/gunnarsen-visual/veclog/internal/format/manifest/manifestpbb\x06proto3"
 
 var (
 	file_internal_format_manifest_manifestpb_manifest_proto_rawDescOnce sync.Once

@@ -89,6 +89,9 @@ func (l *Log) CheckView(view replica.View) error {
 				return fmt.Errorf("view at %d shows a superseded or duplicate row: key %q at position %d", view.Applied(), key, position)
 			}
 			delete(unseen, string(key))
+			if actual, expected := rows.GetStoredRow(row).GetVersion(), l.GetRow(position).Version; actual != expected {
+				return fmt.Errorf("row at position %d has version %d, expected %d", position, actual, expected)
+			}
 			if err := l.checkRow(view.GetRow(position), position); err != nil {
 				return err
 			}

@@ -2,9 +2,11 @@ package replicatest
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -15,6 +17,9 @@ import (
 func (l *Log) EncodeSegment(id manifest.SegmentID, isStored func(position uint64) bool) (manifest.Segment, []byte, error) {
 	var buffer bytes.Buffer
 	writer := segment.NewWriter(&buffer, segment.Header{Shard: l.ShardID, Dimension: l.Dimension, VectorType: l.VectorType, Start: id.Start, End: id.End}, l.FeatureVersion)
+	if slices.ContainsFunc(l.rows[id.Start:id.End], func(row record.Row) bool { return row.Version != 0 }) {
+		writer.EnableVersions()
+	}
 	for position := id.Start + 1; position <= id.End; position++ {
 		if isStored == nil || isStored(position) {
 			if err := writer.Append(position, l.GetRow(position)); err != nil {

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"hash/maphash"
+	"maps"
+)
+
+const (
+	// The index is split, so that one handoff checks only a part of it.
+	tombstonePartitionCount = 16
+	// tombstoneEntrySize is the memory of one entry in a map that is two thirds full.
+	tombstoneEntrySize = 50
+)
+
+// tombstoneID stands for a key. It is two hashes with secret seeds, so a collision practically never occurs. Unlike
+// the keyIndex, it needs no comparison with the stored key, which a chunk could find only by reading all its writes.
+type tombstoneID [2]uint64
+
+var tombstoneSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+type tombstone struct{ position, version uint64 }
+
+// tombstoneIndex holds the keys whose last write is a delete with a version. An entry is valid while the replica stores
+// its position, so replicas with the same manifest agree however they were loaded. The zero value is empty.
+type tombstoneIndex struct {
+	partitions [tombstonePartitionCount]map[tombstoneID]tombstone
+	entryCount int64
+	// nextPrunedPartition is where prune continues.
+	nextPrunedPartition int
+}
+
+func (x *tombstoneIndex) locateKey(key []byte) (partition *map[tombstoneID]tombstone, id tombstoneID) {
+	id = tombstoneID{maphash.Bytes(tombstoneSeeds[0], key), maphash.Bytes(tombstoneSeeds[1], key)}
+	return &x.partitions[id[0]%tombstonePartitionCount], id
+}
+
+// recordWrite must see every write in position order.
+func (x *tombstoneIndex) recordWrite(key []byte, position uint64, isDeleted bool, version uint64) {
+	isIndexed := isDeleted && version != 0
+	if !isIndexed && x.entryCount == 0 {
+		return
+	}
+	partition, id := x.locateKey(key)
+	previousCount := len(*partition)
+	switch {
+	case !isIndexed:
+		delete(*partition, id)
+	case *partition == nil:
+		*partition = map[tombstoneID]tombstone{id: {position, version}}
+	default:
+		(*partition)[id] = tombstone{position, version}
+	}
+	x.entryCount += int64(len(*partition) - previousCount)
+}
+
+// prune frees the entries of dropped tombstones, whose positions have left superseded. It checks one partition, and
+// further ones while an eighth of the entries were invalid.
+func (x *tombstoneIndex) prune(superseded *positionSet) {
+	for range tombstonePartitionCount {
+		partition := &x.partitions[x.nextPrunedPartition]
+		x.nextPrunedPartition = (x.nextPrunedPartition + 1) % tombstonePartitionCount
+		previousCount := len(*partition)
+		maps.DeleteFunc(*partition, func(_ tombstoneID, entry tombstone) bool { return !superseded.contains(entry.position) })
+		removedCount := previousCount - len(*partition)
+		if x.entryCount -= int64(removedCount); removedCount*8 < previousCount {
+			return
+		}
+		if removedCount > 0 {
+			// A map never shrinks.
+			*partition = maps.Collect(maps.All(*partition))
+		}
+	}
+}
+
+func (x *tombstoneIndex) getByteCount() int64 { return x.entryCount * tombstoneEntrySize }
+
+// FindDeletedVersion returns the version of key if its last write is a delete that the replica still stores, and otherwise 0.
+func (r *Replica) FindDeletedVersion(key []byte) uint64 {
+	if r.tombstones.entryCount == 0 {
+		return 0
+	}
+	partition, id := r.tombstones.locateKey(key)
+	if entry, exists := (*partition)[id]; exists && r.superseded.contains(entry.position) {
+		return entry.version
+	}
+	return 0
+}
