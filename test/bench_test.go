@@ -17,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/bench"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -66,6 +67,23 @@ func TestUpdatesBenchCountsUpdatedRows(t *testing.T) {
 	require.NoError(t, err)
 	require.Positive(t, report.UpdatedRowCount)
 	require.EqualValues(t, 202, report.Update.Count)
+}
+
+func TestSliceBenchFollowsPlansUnderTheCodebookOfAllRows(t *testing.T) {
+	t.Parallel()
+	harness.ReserveCores(t)
+	report, _, err := runBench(t, "slice --rows 80000 --dimension 32 --shard-count 4 --query-nodes 2 --duration 2s --searches-per-s 20 --page-cache-share 1")
+	require.NoError(t, err)
+	require.InEpsilon(t, 80000/4/2, report.RowCount, 0.05)
+	require.Equal(t, ivf.ChooseListCount(80000), report.Slice.ListCount)
+	costs := map[string]bench.FilterCost{}
+	for _, cost := range report.FilterCosts {
+		costs[cost.Name] = cost
+	}
+	require.EqualValues(t, 40, costs["cached"].Completed.Count)
+	require.Positive(t, costs["cached"].Neighbors.Returned)
+	require.Positive(t, costs["cached/planning"].ScannedEntries)
+	require.Positive(t, costs["cached/unfiltered"].ScannedEntries)
 }
 
 func TestRecoveryBenchRestoresInEachWay(t *testing.T) {

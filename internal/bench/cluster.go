@@ -182,6 +182,15 @@ func (c *cluster) listNodes() []devcluster.Node {
 	return c.local.Nodes()
 }
 
+func (c *cluster) countNodes(role string) (count int) {
+	for _, node := range c.listNodes() {
+		if node.Role == role {
+			count++
+		}
+	}
+	return count
+}
+
 // checkHealth returns an error if a node of a temporary cluster has crashed or its disk is nearly full.
 func (c *cluster) checkHealth() error {
 	if c.local == nil {

@@ -67,6 +67,9 @@ type Config struct {
 	PartIndex, PartCount, SampledKeyCount, PlantedSearchCount int
 	AllowOtherRows                                            bool
 
+	isSlice        bool
+	PageCacheShare float64
+
 	CellPattern                      string
 	CellQueryCount                   int
 	CellDuration, MeasurementTimeout time.Duration

@@ -91,7 +91,7 @@ func (t *target) measureFilterCosts(ctx context.Context, config Config) (_ *Repo
 	if m.report.RowCount, err = t.countRows(ctx); err != nil {
 		return nil, fmt.Errorf("count: %w", err)
 	}
-	if err := errors.Join(m.waitUntilIdle(ctx), t.session.SettleAllWrites(ctx)); err != nil {
+	if err := errors.Join(t.waitUntilIdle(ctx, m.report), t.session.SettleAllWrites(ctx)); err != nil {
 		return nil, err
 	}
 	start := time.Now()
@@ -110,20 +110,20 @@ func (t *target) measureFilterCosts(ctx context.Context, config Config) (_ *Repo
 
 // waitUntilIdle waits for the compactions and index builds that follow a preload, but for at most setupTimeout.
 // It reports the CPU use of the last interval.
-func (m *costMeter) waitUntilIdle(ctx context.Context) error {
-	const maxIdleQueryCores = 0.3
+func (t *target) waitUntilIdle(ctx context.Context, report *Report) error {
+	maxIdleQueryCores := 0.2 + 0.05*float64(t.cluster.countNodes(metapb.RoleQuery))
 	for deadline := time.Now().Add(setupTimeout); ; {
-		usage := newMonitor(ctx, m.cluster)
+		usage := newMonitor(ctx, t.cluster)
 		if err := sleepUntil(ctx, time.Now().Add(2*sampleInterval)); err != nil {
 			return err
 		}
 		usage.sampleNodes(ctx)
 		seconds := 2 * sampleInterval.Seconds()
-		m.report.IdleQueryCores, m.report.IdleServerCores = usage.getRoleUsages()[metapb.RoleQuery].CPUSeconds/seconds, usage.getIncrease(cpuMetric)/seconds
-		if usage.getIncrease(compactedBytesMetric) == 0 && m.report.IdleQueryCores <= maxIdleQueryCores || time.Now().After(deadline) {
+		report.IdleQueryCores, report.IdleServerCores = usage.getRoleUsages()[metapb.RoleQuery].CPUSeconds/seconds, usage.getIncrease(cpuMetric)/seconds
+		if usage.getIncrease(compactedBytesMetric) == 0 && report.IdleQueryCores <= maxIdleQueryCores || time.Now().After(deadline) {
 			return nil
 		}
-		fmt.Fprintf(m.progress, "waiting until the nodes are idle: %.2f cores, %.2f of them in query nodes\n", m.report.IdleServerCores, m.report.IdleQueryCores)
+		fmt.Fprintf(t.progress, "waiting until the nodes are idle: %.2f cores, %.2f of them in query nodes\n", report.IdleServerCores, report.IdleQueryCores)
 	}
 }
 

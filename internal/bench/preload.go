@@ -104,21 +104,23 @@ func (p *preloader) insertPart(ctx context.Context) error {
 	config, start := p.config, time.Now()
 	first := config.PreloadRowCount * uint64(config.PartIndex) / uint64(config.PartCount)
 	end := config.PreloadRowCount * uint64(config.PartIndex+1) / uint64(config.PartCount)
-	if err := sendBatches(ctx, p.progress, first, end, config.BatchSize, config.MaxPendingRequests, p.insertRows); err != nil {
+	if err := sendBatches(ctx, p.progress, first, end, config.BatchSize, config.MaxPendingRequests, func(ctx context.Context, first, end uint64) error {
+		return p.insertRows(ctx, load.ListKeys(first, end))
+	}); err != nil {
 		return err
 	}
 	p.report.AcknowledgedRowCount, p.report.AcknowledgedRowsPerS = int(end-first), float64(end-first)/time.Since(start).Seconds()
 	return p.flushCollection(ctx)
 }
 
-func (p *preloader) insertRows(ctx context.Context, first, end uint64) error {
+func (p *preloader) insertRows(ctx context.Context, keys []uint64) error {
 	dimension := p.config.Dimension
-	rows := make([]client.Row, end-first)
+	rows := make([]client.Row, len(keys))
 	vectors := make([]float32, len(rows)*dimension)
-	for index, name := range p.model.FormatKeys(load.ListKeys(first, end)) {
+	for index, name := range p.model.FormatKeys(keys) {
 		rows[index] = client.Row{Key: name, Vector: vectors[index*dimension:][:dimension]}
-		p.set.FillVector(rows[index].Vector, first+uint64(index))
-		rows[index].Attributes = p.set.GetAttributes(first+uint64(index), rows[index].Vector)
+		p.set.FillVector(rows[index].Vector, keys[index])
+		rows[index].Attributes = p.set.GetAttributes(keys[index], rows[index].Vector)
 	}
 	_, err := p.client.Insert(ctx, p.collection, rows)
 	return err

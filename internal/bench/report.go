@@ -40,7 +40,8 @@ type Report struct {
 	PreloadSeconds float64  `json:"preload_s,omitempty"`
 	// RecallCells is the whole result of the recall workload.
 	RecallCells []RecallCell `json:"recall_cells,omitempty"`
-	// Recovery is nil in other workloads than that.
+	// Slice and Recovery are nil in other workloads than those.
+	Slice    *Slice    `json:"slice,omitempty"`
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// Index is the state of the index at the end of the load.
 	Index               *client.Index `json:"index,omitempty"`
@@ -189,6 +190,9 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintln(table, filterCostHeader)
 		for _, cost := range r.FilterCosts {
 			fmt.Fprintln(table, cost)
+		}
+		if r.Slice != nil {
+			fmt.Fprintf(table, "node\t%v\n", r.Slice)
 		}
 		r.writeViolations(table)
 		return table.Flush()

@@ -41,7 +41,7 @@ type target struct {
 // useTarget creates a target, passes it to use, and removes it.
 func useTarget(ctx context.Context, config Config, progress io.Writer, use func(*target) (*Report, error)) (report *Report, err error) {
 	t := &target{collection: cmp.Or(config.Collection, "bench-"+rand.Text()), keys: newKeyChooser(config), progress: progress}
-	config.Cluster.faultInjection = config.scenario != nil
+	config.Cluster.faultInjection = config.Cluster.faultInjection || config.scenario != nil
 	if t.cluster, err = openCluster(ctx, config.Cluster, progress); err != nil {
 		return nil, err
 	}
@@ -98,6 +98,8 @@ func (c Config) getModelConfig() checker.Config {
 	var source checker.VectorSource = synthetic.New(c.Seed, c.Dimension)
 	if c.vectors != nil {
 		source = c.vectors
+	} else if c.isSlice {
+		source = synthetic.New(c.Seed, c.Dimension).SelectTopic(0)
 	}
 	return checker.Config{
 		Source: source, HasAttributes: c.HasAttributes, HasSubjects: c.hasSubjects, HasTerms: c.hasTerms, HasShoots: c.HasShoots,

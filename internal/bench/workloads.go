@@ -83,6 +83,11 @@ func ListWorkloads() []Workload {
 	preload.BatchSize, preload.MaxPendingRequests, preload.RequestTimeout = 4000, 16, 4*time.Minute
 	preload.SampledKeyCount, preload.PlantedSearchCount = 100_000, 20
 
+	slice := preload
+	slice.isSlice, slice.Collection, slice.Dimension, slice.VectorType, slice.PreloadRowCount = true, "", 768, vectortype.Int8, 2_000_000_000
+	slice.SearchRate, slice.FilteredSearchFraction, slice.Duration, slice.PageCacheShare = 3000, 1.0/3, 30*time.Second, 0.25
+	slice.Cluster = newSliceClusterConfig()
+
 	recall := peak
 	recall.Dimension, recall.ShardCount, recall.PreloadRowCount, recall.RequestTimeout = 384, 16, trainedRowCount, setupTimeout
 	recall.CellQueryCount, recall.MeasurementTimeout = 500, setupTimeout
@@ -106,6 +111,7 @@ func ListWorkloads() []Workload {
 		{"slow-storage", "peak for 15 minutes while each object storage request takes 100 ms", slowStorage, (*Config).registerStallFlags, runFixedRate},
 		{"overload", "Three times the ceiling rate", overload, (*Config).registerOverloadFlags, runOverload},
 		{"preload", "Load a large collection with planted neighbors", preload, (*Config).registerPreloadFlags, runPreload},
+		{"slice", "3,000 calls/s to one of 12 query nodes, with a topic of its share of 2 billion rows", slice, (*Config).registerSliceFlags, runSlice},
 		{"verify", "Check the count, sampled keys and planted neighbors of a preloaded collection", preload, (*Config).registerVerifyFlags, runVerify},
 	}
 }

@@ -86,6 +86,27 @@ func (p *PlantedSet) CheckSearch(queryIndex uint64, hits []Hit) {
 	}
 }
 
+// CheckHits checks the distance and the filter of each hit of a search for query.
+func (p *PlantedSet) CheckHits(query []float32, filter Filter, hits []Hit) {
+	c := p.checker
+	row := modelRow{dataset: c.Dataset, vector: make([]float32, c.dimension), hasVector: true}
+	for _, hit := range hits {
+		key, isKnown := c.ParseKey(hit.Key)
+		if !isKnown {
+			c.ReportViolation(WrongVersion, "a search returned the unknown key %q", hit.Key)
+			continue
+		}
+		row := row
+		row.key = key
+		p.FillVector(row.vector, key)
+		if distance := c.ComputeDistance(query, row.vector); math.Abs(distance-float64(hit.Distance)) > c.GetTolerance() {
+			c.ReportViolation(WrongVersion, "%s: a search returned the distance %v, expected %v", c.describeKey(key), hit.Distance, distance)
+		} else if filter != (Filter{}) && !row.passesFilter(&filter) {
+			c.ReportViolation(WrongVersion, "%s: a search returned it, but it fails the filter %s", c.describeKey(key), filter.FormatExpression())
+		}
+	}
+}
+
 // CheckGet checks the response to a get of the given distinct keys.
 func (p *PlantedSet) CheckGet(keys []uint64, rows []Row) {
 	c := p.checker

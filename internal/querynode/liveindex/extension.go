@@ -124,7 +124,13 @@ func (g *codebookLists) followDrift() {
 	}
 }
 
+// FaultBeforeDriftCheck is the fault injection point before each check for drifted rows. The subject is the collection's name.
+const FaultBeforeDriftCheck = "index.before_drift_check"
+
 func (g *layerSet) checkDrift(detector *driftDetector) {
+	if g.collection.Faults.Inject(g.ctx, FaultBeforeDriftCheck, g.collection.schema.Name) != nil {
+		return
+	}
 	c, hasDrifted := g.collection, detector.checkRows(g.ctx, g)
 	// Outliers that no extension absorbs accumulate until they justify a new base.
 	driftedCount := float64(g.lists.CountRowsFrom(g.codebook.ListLayers()[0].ListCount())) + outlierWeight*detector.excessCount
