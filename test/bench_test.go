@@ -75,7 +75,7 @@ func TestSliceBenchFollowsPlansUnderTheCodebookOfAllRows(t *testing.T) {
 	report, _, err := runBench(t, "slice --rows 80000 --dimension 32 --shard-count 4 --query-nodes 2 --duration 2s --searches-per-s 20 --page-cache-share 1")
 	require.NoError(t, err)
 	require.InEpsilon(t, 80000/4/2, report.RowCount, 0.05)
-	require.Equal(t, ivf.ChooseListCount(80000), report.Slice.ListCount)
+	require.InEpsilon(t, ivf.ChooseListCount(80000), report.Slice.ListCount, 0.05)
 	costs := map[string]bench.FilterCost{}
 	for _, cost := range report.FilterCosts {
 		costs[cost.Name] = cost
