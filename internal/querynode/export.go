@@ -56,7 +56,7 @@ func sendLiveRows(view replica.View, stream querypb.Query_ExportShardServer) err
 				continue
 			}
 			stored := rows.GetRow(rowIndex)
-			row := &querypb.Row{Key: string(stored.Key), Attributes: stored.Attributes}
+			row := &querypb.Row{Key: string(stored.Key), Attributes: stored.Attributes, Version: rows.GetStoredRow(rowIndex).GetVersion()}
 			setRowVector(row, stored.Vector, view.GetVectorType())
 			response.Rows, responseSize = append(response.Rows, row), responseSize+row.SizeVT()
 			if responseSize >= maxExportMessageSize || len(response.Rows) == maxExportMessageRowCount {

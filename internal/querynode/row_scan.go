@@ -240,7 +240,7 @@ func (s *rowScan) appendMatches(page *querypb.ShardPage, matches []orderedRow, e
 		if s.isFull() {
 			return nil
 		}
-		row := &querypb.Row{Key: string(match.GetKey())}
+		row := &querypb.Row{Key: string(match.GetKey()), Version: match.GetVersion()}
 		if !s.request.OmitAttributes {
 			row.Attributes = bytes.Clone(match.GetAttributes())
 		}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -107,11 +106,12 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 	}
 	responseSize, responseLimit := 0, getResponseLimit(request.Selection)
 	for _, served := range shards {
-		if view, positions, isReadable := served.acquireView(keysByShard[served.id.Index]); isReadable {
+		if view, positions, tombstones, isReadable := served.findKeys(keysByShard[served.id.Index], request.IncludeTombstones); isReadable {
 			_ = view.GuardRead(func() error { // After an error the response omits the shard.
-				rows, err := findIntactRows(&view, slices.DeleteFunc(positions, func(position uint64) bool { return position == 0 }), !request.OmitVectors)
+				rows, err := findIntactRows(&view, positions, !request.OmitVectors)
 				if err == nil {
-					responseSize = addGetRows(getDeferredRows(ctx), response, rows, !request.OmitVectors, responseSize, responseLimit)
+					responseSize = addGetRows(getDeferredRows(ctx), response, rows, request, responseSize, responseLimit)
+					response.Tombstones = append(response.Tombstones, tombstones...)
 					addCoverage(response.Coverage, served, view.Applied())
 				}
 				return err
@@ -125,6 +125,22 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 	return response, nil
 }
 
+// findKeys returns the current view, the positions of those of keys that are live in it, and on request the deleted ones that have a version.
+func (s *servedShard) findKeys(keys []string, includesTombstones bool) (view replica.View, positions []uint64, tombstones []*querypb.Row, isReadable bool) {
+	positions = make([]uint64, 0, len(keys))
+	view, isReadable = s.acquireViewWith(func(r *replica.Replica) {
+		for _, key := range keys {
+			keyBytes := []byte(key)
+			if position := r.FindPosition(keyBytes); position != 0 {
+				positions = append(positions, position)
+			} else if version := r.FindDeletedVersion(keyBytes); version != 0 && includesTombstones {
+				tombstones = append(tombstones, &querypb.Row{Key: key, Version: version})
+			}
+		}
+	})
+	return view, positions, tombstones, isReadable
+}
+
 // findIntactRows returns the verified rows at positions, which must be live in view.
 func findIntactRows(view *replica.View, positions []uint64, includesVector bool) ([]replica.StoredRow, error) {
 	var verifier replica.RowVerifier
@@ -136,9 +152,13 @@ func findIntactRows(view *replica.View, positions []uint64, includesVector bool)
 }
 
 // addGetRows returns size plus that of rows, and adds them unless that exceeds maxSize. After a read error it has added none.
-func addGetRows(deferred *deferredRows, response *querypb.GetResponse, rows []replica.StoredRow, includesVector bool, size, maxSize int) int {
+func addGetRows(deferred *deferredRows, response *querypb.GetResponse, rows []replica.StoredRow, request *querypb.GetRequest, size, maxSize int) int {
+	includesVector := !request.OmitVectors
 	buildRow := func(stored replica.StoredRow, copyField func([]byte) []byte) *querypb.Row {
-		row := &querypb.Row{Key: string(stored.GetKey()), Attributes: copyField(stored.GetAttributes())}
+		row := &querypb.Row{Key: string(stored.GetKey()), Version: stored.GetVersion()}
+		if !request.OmitAttributes {
+			row.Attributes = copyField(stored.GetAttributes())
+		}
 		if includesVector {
 			setRowVector(row, copyField(stored.GetStoredVector()), stored.GetVectorType())
 		}

@@ -7,6 +7,7 @@
 package conflict
 
 import (
+	"math"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
@@ -38,6 +39,43 @@ type Write struct {
 	Condition *record.Condition
 	// KeyHashes holds record.HashKey of each written row.
 	KeyHashes []uint64
+	// Versions holds the version of each written row. It is empty if none has one.
+	Versions []uint64
+}
+
+// anyVersion conflicts with every conditional write of the key.
+const anyVersion = math.MaxUint64
+
+// getVersion returns the version under which the written row at index is tracked.
+func (w *Write) getVersion(index int) uint64 {
+	switch {
+	case w.Header.Producer.IsMirror():
+		// A mirror can also lower a version.
+		return anyVersion
+	case len(w.Versions) == 0:
+		return 0
+	default:
+		return w.Versions[index]
+	}
+}
+
+// keyWrites describes the writes of one generation to the keys with one hash. The maximum makes a hash collision
+// cause at most a needless retry.
+type keyWrites struct{ lastPosition, maxVersion uint64 }
+
+// conflictsWith reports whether the writes invalidate a row with the given version that was computed under condition.
+func (k keyWrites) conflictsWith(condition *record.Condition, version uint64) bool {
+	if k.lastPosition <= condition.ReadPosition {
+		return false
+	}
+	switch condition.Dependency {
+	case record.ExceedsVersions:
+		return k.maxVersion >= version
+	case record.KeepsVersions:
+		return k.maxVersion > version || k.maxVersion == anyVersion
+	default:
+		return true
+	}
 }
 
 // visitKeys calls visit with the hashes of the written and the skipped keys, until it returns false.
@@ -56,9 +94,9 @@ func (w Write) visitKeys(visit func(uint64) bool) {
 	}
 }
 
-// generation maps the keys of the writes after startPosition, up to the next generation's, to their last positions.
+// generation maps the keys of the writes after startPosition, up to the next generation's, to those writes.
 type generation struct {
-	positions     map[uint64]uint64
+	keys          map[uint64]keyWrites
 	startPosition uint64
 	startTime     time.Duration
 }
@@ -93,16 +131,33 @@ func (t *Tracker) Check(write Write, lastPosition uint64, now time.Duration) (de
 	if write.Condition == nil {
 		return Accepted, 0
 	}
-	readPosition := write.Condition.ReadPosition
-	for hash := range write.visitKeys {
-		if max(t.current.positions[hash], t.previous.positions[hash]) > readPosition {
-			return t.rejectWrite(write, lastPosition, now), hash
-		}
+	if hash, exists := t.findConflict(&write); exists {
+		return t.rejectWrite(write, lastPosition, now), hash
 	}
+	readPosition := write.Condition.ReadPosition
 	if readPosition > lastPosition || readPosition < t.previous.startPosition && !t.reservations.protectsRead(write) {
 		return t.rejectWrite(write, lastPosition, now), 0
 	}
 	return Accepted, 0
+}
+
+// findConflict returns the hash of a key of write that has had a conflicting write since the read.
+func (t *Tracker) findConflict(write *Write) (keyHash uint64, exists bool) {
+	hasConflict := func(hash, version uint64) bool {
+		return t.current.keys[hash].conflictsWith(write.Condition, version) || t.previous.keys[hash].conflictsWith(write.Condition, version)
+	}
+	for index, hash := range write.KeyHashes {
+		if hasConflict(hash, write.getVersion(index)) {
+			return hash, true
+		}
+	}
+	for _, hash := range write.Condition.SkippedKeyHashes {
+		// A row that was skipped for its version stays outdated, however often the version rises.
+		if hasConflict(hash, anyVersion) {
+			return hash, true
+		}
+	}
+	return 0, false
 }
 
 func (t *Tracker) rejectWrite(write Write, lastPosition uint64, now time.Duration) Decision {
@@ -117,13 +172,13 @@ func (t *Tracker) RecordWrite(write Write, lastPosition uint64, now time.Duratio
 	t.reservations.releaseKeys(write)
 	delete(t.timers, write.getID())
 	for index, hash := range write.KeyHashes {
-		if len(t.current.positions) >= t.maxKeyCount {
+		if len(t.current.keys) >= t.maxKeyCount {
 			t.startGeneration(lastPosition+uint64(index), now)
 		}
-		if t.current.positions == nil {
-			t.current.positions = make(map[uint64]uint64, len(t.previous.positions))
+		if t.current.keys == nil {
+			t.current.keys = make(map[uint64]keyWrites, len(t.previous.keys))
 		}
-		t.current.positions[hash] = lastPosition + uint64(index) + 1
+		t.current.keys[hash] = keyWrites{lastPosition + uint64(index) + 1, max(t.current.keys[hash].maxVersion, write.getVersion(index))}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func makeWrite(sequence uint64, age time.Duration, condition *record.Condition, keyHashes ...uint64) Write {
-	return Write{record.WriteHeader{Sequence: sequence, RetryAgeMillis: uint32(age.Milliseconds())}, condition, keyHashes}
+	return Write{Header: record.WriteHeader{Sequence: sequence, RetryAgeMillis: uint32(age.Milliseconds())}, Condition: condition, KeyHashes: keyHashes}
 }
 
 func TestNoWriteAfterTheReadIsMissed(t *testing.T) {
@@ -50,7 +50,7 @@ func TestNoWriteAfterTheReadIsMissed(t *testing.T) {
 				lastPosition++
 				lastWrites[hash] = lastPosition
 			}
-			require.LessOrEqual(t, len(tracker.current.positions)+len(tracker.previous.positions), 2*maxKeyCount)
+			require.LessOrEqual(t, len(tracker.current.keys)+len(tracker.previous.keys), 2*maxKeyCount)
 		}
 	}
 	require.Len(t, counts, 3)
@@ -107,5 +107,38 @@ func TestSlowWriteSucceedsBesideInsertsOfItsKey(t *testing.T) {
 			isAccepted = sendWrite(makeWrite(1, now, &record.Condition{ReadPosition: readPosition, ReserveKeys: true}, hotKey))
 		}
 		require.True(t, sendWrite(makeWrite(2, 0, nil, hotKey)), "the key stays reserved after the update")
+	}
+}
+
+func TestVersionedWriteConflictsOnlyWithHigherVersions(t *testing.T) {
+	const key, mirroredKey = 1, 2
+	tracker := New(0, 100, 0)
+	// The lower version stands for another key with the same hash.
+	tracker.RecordWrite(Write{KeyHashes: []uint64{key, key}, Versions: []uint64{5, 3}}, 0, 0)
+	tracker.RecordWrite(Write{Header: record.WriteHeader{Producer: record.NewMirrorProducerID()}, KeyHashes: []uint64{mirroredKey}}, 2, 0)
+	for _, test := range []struct {
+		dependency record.Dependency
+		// The version 0 selects a skipped row.
+		keyHash, version uint64
+		expected         Decision
+	}{
+		{record.ExceedsVersions, key, 6, Accepted},
+		{record.ExceedsVersions, key, 5, Stale},
+		{record.ExceedsVersions, key, 4, Stale},
+		{record.ExceedsVersions, key, 0, Accepted},
+		{record.ExceedsVersions, mirroredKey, 6, Stale},
+		{record.ExceedsVersions, mirroredKey, 0, Stale},
+		{record.KeepsVersions, key, 5, Accepted},
+		{record.KeepsVersions, key, 4, Stale},
+		{record.KeepsVersions, mirroredKey, 5, Stale},
+		{record.DependsOnRows, key, 6, Stale},
+		{record.DependsOnRows, key, 0, Stale},
+	} {
+		write := Write{Condition: &record.Condition{Dependency: test.dependency}, KeyHashes: []uint64{test.keyHash}, Versions: []uint64{test.version}}
+		if test.version == 0 {
+			write.Condition.SkippedKeyHashes, write.KeyHashes = write.KeyHashes, nil
+		}
+		decision, _ := tracker.Check(write, 3, 0)
+		require.Equal(t, test.expected, decision, "%+v", test)
 	}
 }

@@ -12,22 +12,39 @@ const maxTrackedKeyCount = 1 << 18
 
 var failureKeyReserved = &failure{code: logpb.Code_CODE_KEY_RESERVED, message: "an older conditional write has reserved a key"}
 
-// trackRecord returns the shard's conflict tracker and the key hash of each row of r, which are valid until the next
-// call. The tracker is nil, and plain writes cost nothing, unless this leadership has had a recent conditional write.
-func (l *leader) trackRecord(s *shardLog, r record.Record) (tracker *conflict.Tracker, keyHashes []uint64) {
+// trackRecord returns the shard's conflict tracker and the key hash and the version of each row of r, which are valid
+// until the next call. The tracker is nil, and plain writes cost nothing, unless this leadership has had a recent conditional write.
+func (l *leader) trackRecord(s *shardLog, r record.Record) (tracker *conflict.Tracker, keyHashes, versions []uint64) {
 	state, worker := &l.group.state, l.group.worker
 	if tracker = l.trackers[s]; tracker == nil && r.HasConditions() {
 		tracker = conflict.New(s.retries.GetLastPosition(), max(maxTrackedKeyCount/len(state.shards), 1), state.getLogTime())
 		l.trackers[s] = tracker
 	}
 	if tracker == nil {
-		return nil, nil
+		return nil, nil, nil
 	}
-	worker.keyHashes = worker.keyHashes[:0]
+	worker.keyHashes, worker.versions = worker.keyHashes[:0], worker.versions[:0]
 	for _, row := range r.RowsWithoutVectors() {
-		worker.keyHashes = append(worker.keyHashes, record.HashKey(row.Key))
+		worker.keyHashes, worker.versions = append(worker.keyHashes, record.HashKey(row.Key)), append(worker.versions, row.Version)
 	}
-	return tracker, worker.keyHashes
+	return tracker, worker.keyHashes, worker.versions
+}
+
+var failureVersionsRequired = &failure{code: logpb.Code_CODE_VERSIONS_REQUIRED, message: "the shard has rows with versions, which the gateway must read first"}
+
+// requiresVersions reports whether a write must be refused because it could erase the versions of its keys.
+//
+// Every row in the log carries its key's version, and a write without one must keep that. The gateway finds it by a read,
+// which a plain write omits. Invariant: after the first row with a version, a shard's log has no plain write, except a
+// mirror's. A setting in the catalog would not ensure that:
+//
+//  1. Gateway A sends a plain insert of k, which is delayed.
+//  2. Gateway B announces that the collection has versions, and writes k with version 5.
+//  3. The insert of step 1 arrives, and k has no version. A later write with version 4 applies.
+//
+// The leader refuses step 3, and A repeats the insert with a read.
+func (s *shardLog) requiresVersions(header *record.WriteHeader, rowCount int, condition *record.Condition) bool {
+	return s.hasVersions && rowCount > 0 && condition == nil && !header.Producer.IsMirror()
 }
 
 // resolveConflicts records an admitted write in tracker and returns true, or answers it through sender and returns false.

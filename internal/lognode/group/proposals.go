@@ -133,7 +133,8 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 	accepted = g.worker.writeIndexes[:0]
 	logTime := g.state.getLogTime()
 	decision := g.host.admission.checkRecord(g, s, task.record)
-	tracker, keyHashes := l.trackRecord(s, task.record)
+	s.hasVersions = s.hasVersions || task.record.HasVersions()
+	tracker, keyHashes, versions := l.trackRecord(s, task.record)
 	checkpoint := g.host.Catalog.checkpoints.get(s.id)
 	endRow, isLogClosed := 0, g.state.isLogClosed()
 	acceptWrite := func(index int, sender waiter) {
@@ -163,6 +164,10 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 			task.stream.failWrites(sender.writeID, 1, failureFenced)
 			continue
 		}
+		if s.requiresVersions(&header, rowCount, condition) {
+			task.stream.failWrites(sender.writeID, 1, failureVersionsRequired)
+			continue
+		}
 		// Consumers start after the checkpoint, and would never read these positions.
 		if rowCount > 0 && s.retries.GetLastPosition() < checkpoint {
 			task.stream.failWrites(sender.writeID, 1, failureBehindCheckpoint)
@@ -174,7 +179,9 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 			task.stream.failWrites(sender.writeID, 1, refusal)
 			continue
 		}
-		if tracker != nil && !l.resolveConflicts(s, tracker, conflict.Write{Header: header, Condition: condition, KeyHashes: keyHashes[endRow-rowCount : endRow]}, sender) {
+		if tracker != nil && !l.resolveConflicts(s, tracker, conflict.Write{
+			Header: header, Condition: condition, KeyHashes: keyHashes[endRow-rowCount : endRow], Versions: versions[endRow-rowCount : endRow],
+		}, sender) {
 			continue
 		}
 		sender.position = s.retries.GetLastPosition() + uint64(rowCount)

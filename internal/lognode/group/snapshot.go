@@ -48,7 +48,7 @@ func (m *stateMachine) encodeState(at *sparseIndexEntry, isServing bool) ([]byte
 		if isServing {
 			maxPosition = s.head
 		}
-		state.Shards = append(state.Shards, &peerpb.ShardState{Position: at.shards[slot].position, RetryTable: s.retries.Encode(maxPosition)})
+		state.Shards = append(state.Shards, &peerpb.ShardState{Position: at.shards[slot].position, RetryTable: s.retries.Encode(maxPosition), HasVersions: s.hasVersions})
 	}
 	return state.MarshalVT()
 }
@@ -73,7 +73,7 @@ func (m *stateMachine) restore(state *peerpb.GroupState, index uint64) (err erro
 		return fmt.Errorf("snapshot has %d shards, expected %d", len(state.Shards), len(m.shards))
 	}
 	for slot, s := range m.shards {
-		s.head = state.Shards[slot].GetPosition()
+		s.head, s.hasVersions = state.Shards[slot].GetPosition(), state.Shards[slot].GetHasVersions()
 		if s.retries, err = retrytable.Decode(state.Shards[slot].GetRetryTable()); err != nil {
 			return fmt.Errorf("snapshot of shard %s: %w", s.id, err)
 		}

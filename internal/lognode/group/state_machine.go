@@ -68,6 +68,8 @@ type shardLog struct {
 	// retryEntryCount is the size of retries as of the last takeRetryEntryChange.
 	retryEntryCount int64
 	subscriptions   []*Subscription
+	// hasVersions is set from the first row with a version on. A leader sets it when it receives one, even if that never commits.
+	hasVersions bool
 }
 
 // logClock derives the log time from the last applied timestamp and the local monotonic clock. Log time
@@ -136,7 +138,7 @@ func (m *stateMachine) applyRecord(r *logentry.Record, logTime time.Duration, is
 			}
 		}
 	}
-	s.head = r.GetLastPosition()
+	s.head, s.hasVersions = r.GetLastPosition(), s.hasVersions || r.HasVersions()
 	size := int64(len(r.Bytes()))
 	s.appliedBytes += size
 	s.backlogBytes += size

@@ -50,10 +50,10 @@ type Worker struct {
 	// noticeQueue includes every messageRouter that holds a commit notice. The notice timer runs while it is not empty.
 	noticeQueue []*messageRouter
 	// These buffers are reused between calls.
-	entryBuffer    []byte
-	decodedRecords []logentry.Record
-	writeIndexes   []int
-	keyHashes      []uint64
+	entryBuffer         []byte
+	decodedRecords      []logentry.Record
+	writeIndexes        []int
+	keyHashes, versions []uint64
 }
 
 func newWorker(host *Host, index int, seed uint64) *Worker {

@@ -45,6 +45,8 @@ const (
 	Code_CODE_DIVERGED Code = 20
 	// The group's write fence does not admit the producer. This attempt wrote nothing. Feature version 5.
 	Code_CODE_FENCED Code = 30
+	// The shard has rows with versions, so the write must first read those of its keys. This attempt wrote nothing. Feature version 5.
+	Code_CODE_VERSIONS_REQUIRED Code = 40
 )
 
 // Enum value maps for Code.
@@ -61,19 +63,21 @@ var (
 		10: "CODE_KEY_RESERVED",
 		20: "CODE_DIVERGED",
 		30: "CODE_FENCED",
+		40: "CODE_VERSIONS_REQUIRED",
 	}
 	Code_value = map[string]int32{
-		"CODE_UNSPECIFIED":      0,
-		"CODE_NOT_LEADER":       1,
-		"CODE_OVERLOADED":       2,
-		"CODE_UNKNOWN_OUTCOME":  3,
-		"CODE_PAYLOAD_MISMATCH": 4,
-		"CODE_EXPIRED":          5,
-		"CODE_DROPPED":          6,
-		"CODE_TRUNCATED":        7,
-		"CODE_KEY_RESERVED":     10,
-		"CODE_DIVERGED":         20,
-		"CODE_FENCED":           30,
+		"CODE_UNSPECIFIED":       0,
+		"CODE_NOT_LEADER":        1,
+		"CODE_OVERLOADED":        2,
+		"CODE_UNKNOWN_OUTCOME":   3,
+		"CODE_PAYLOAD_MISMATCH":  4,
+		"CODE_EXPIRED":           5,
+		"CODE_DROPPED":           6,
+		"CODE_TRUNCATED":         7,
+		"CODE_KEY_RESERVED":      10,
+		"CODE_DIVERGED":          20,
+		"CODE_FENCED":            30,
+		"CODE_VERSIONS_REQUIRED": 40,
 	}
 )
 
@@ -1393,7 +1397,7 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\x13ConfirmHeadsRequest\x123\n" +
 	"\bversions\x18\x01 \x03(\v2\x17.veclog.log.HeadVersionR\bversions\"9\n" +
 	"\x14ConfirmHeadsResponse\x12!\n" +
-	"\fis_confirmed\x18\x01 \x03(\bR\visConfirmed*\xee\x01\n" +
+	"\fis_confirmed\x18\x01 \x03(\bR\visConfirmed*\x8a\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\x01\x12\x13\n" +
@@ -1406,7 +1410,8 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\x11CODE_KEY_RESERVED\x10\n" +
 	"\x12\x11\n" +
 	"\rCODE_DIVERGED\x10\x14\x12\x0f\n" +
-	"\vCODE_FENCED\x10\x1e2\xd1\x03\n" +
+	"\vCODE_FENCED\x10\x1e\x12\x1a\n" +
+	"\x16CODE_VERSIONS_REQUIRED\x10(2\xd1\x03\n" +
 	"\x03Log\x12S\n" +
 	"\fWatchLeaders\x12\x1f.veclog.log.WatchLeadersRequest\x1a .veclog.log.WatchLeadersResponse0\x01\x12C\n" +
 	"\x06Append\x12\x19.veclog.log.AppendRequest\x1a\x1a.veclog.log.AppendResponse(\x010\x01\x12L\n" +

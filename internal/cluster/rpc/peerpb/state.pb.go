@@ -120,8 +120,10 @@ func (x *GroupState) GetFenceWriter() []byte {
 type ShardState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard's last position at the snapshot's index.
-	Position      uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	RetryTable    []byte `protobuf:"bytes,2,opt,name=retry_table,json=retryTable,proto3" json:"retry_table,omitempty"`
+	Position   uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	RetryTable []byte `protobuf:"bytes,2,opt,name=retry_table,json=retryTable,proto3" json:"retry_table,omitempty"`
+	// The shard may have a row with a version. It can be newer than the snapshot's index. Feature version 5.
+	HasVersions   bool `protobuf:"varint,3,opt,name=has_versions,json=hasVersions,proto3" json:"has_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,13 @@ func (x *ShardState) GetRetryTable() []byte {
 		return x.RetryTable
 	}
 	return nil
+}
+
+func (x *ShardState) GetHasVersions() bool {
+	if x != nil {
+		return x.HasVersions
+	}
+	return false
 }
 
 // Membership lists a group's replicas. It is also the context of every configuration change entry.
@@ -524,12 +533,13 @@ const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"\aremoved\x18\x05 \x01(\bR\aremoved\x12\x1f\n" +
 	"\vfence_epoch\x18\x06 \x01(\x04R\n" +
 	"fenceEpoch\x12!\n" +
-	"\ffence_writer\x18\a \x01(\fR\vfenceWriter\"I\n" +
+	"\ffence_writer\x18\a \x01(\fR\vfenceWriter\"l\n" +
 	"\n" +
 	"ShardState\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vretry_table\x18\x02 \x01(\fR\n" +
-	"retryTable\"\xc9\x01\n" +
+	"retryTable\x12!\n" +
+	"\fhas_versions\x18\x03 \x01(\bR\vhasVersions\"\xc9\x01\n" +
 	"\n" +
 	"Membership\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.veclog.logpeer.MemberR\amembers\x12,\n" +

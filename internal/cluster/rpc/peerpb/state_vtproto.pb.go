@@ -60,6 +60,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	}
 	r := new(ShardState)
 	r.Position = m.Position
+	r.HasVersions = m.HasVersions
 	if rhs := m.RetryTable; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -271,6 +272,9 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 		return false
 	}
 	if string(this.RetryTable) != string(that.RetryTable) {
+		return false
+	}
+	if this.HasVersions != that.HasVersions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -613,6 +617,16 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasVersions {
+		i--
+		if m.HasVersions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.RetryTable) > 0 {
 		i -= len(m.RetryTable)
@@ -1020,6 +1034,9 @@ func (m *ShardState) SizeVT() (n int) {
 	l = len(m.RetryTable)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasVersions {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1482,6 +1499,26 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				m.RetryTable = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVersions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2873,6 +2910,26 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RetryTable = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVersions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

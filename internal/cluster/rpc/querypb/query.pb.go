@@ -1174,12 +1174,14 @@ func (x *SearchResults) GetResults() []*SearchResult {
 }
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Selection     *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
-	Keys          []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	OmitVectors   bool                   `protobuf:"varint,3,opt,name=omit_vectors,json=omitVectors,proto3" json:"omit_vectors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Selection         *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	Keys              []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	OmitVectors       bool                   `protobuf:"varint,3,opt,name=omit_vectors,json=omitVectors,proto3" json:"omit_vectors,omitempty"`
+	OmitAttributes    bool                   `protobuf:"varint,20,opt,name=omit_attributes,json=omitAttributes,proto3" json:"omit_attributes,omitempty"`
+	IncludeTombstones bool                   `protobuf:"varint,21,opt,name=include_tombstones,json=includeTombstones,proto3" json:"include_tombstones,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -1233,6 +1235,20 @@ func (x *GetRequest) GetOmitVectors() bool {
 	return false
 }
 
+func (x *GetRequest) GetOmitAttributes() bool {
+	if x != nil {
+		return x.OmitAttributes
+	}
+	return false
+}
+
+func (x *GetRequest) GetIncludeTombstones() bool {
+	if x != nil {
+		return x.IncludeTombstones
+	}
+	return false
+}
+
 type Row struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1240,7 +1256,9 @@ type Row struct {
 	Vector     []float32 `protobuf:"fixed32,2,rep,packed,name=vector,proto3" json:"vector,omitempty"`
 	Attributes []byte    `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// The stored bytes of a vector whose type is not float32.
-	PackedVector  []byte `protobuf:"bytes,4,opt,name=packed_vector,json=packedVector,proto3" json:"packed_vector,omitempty"`
+	PackedVector []byte `protobuf:"bytes,4,opt,name=packed_vector,json=packedVector,proto3" json:"packed_vector,omitempty"`
+	// 0 if the row has none.
+	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1303,10 +1321,19 @@ func (x *Row) GetPackedVector() []byte {
 	return nil
 }
 
+func (x *Row) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type GetResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Coverage      *Coverage              `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	Rows          []*Row                 `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Coverage *Coverage              `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Rows     []*Row                 `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	// With include_tombstones, the key and the version of each deleted key that still has a version.
+	Tombstones    []*Row `protobuf:"bytes,20,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1351,6 +1378,13 @@ func (x *GetResponse) GetCoverage() *Coverage {
 func (x *GetResponse) GetRows() []*Row {
 	if x != nil {
 		return x.Rows
+	}
+	return nil
+}
+
+func (x *GetResponse) GetTombstones() []*Row {
+	if x != nil {
+		return x.Tombstones
 	}
 	return nil
 }
@@ -2784,22 +2818,28 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\fR\amessage\"E\n" +
 	"\rSearchResults\x124\n" +
-	"\aresults\x18\x01 \x03(\v2\x1a.veclog.query.SearchResultR\aresults\"z\n" +
+	"\aresults\x18\x01 \x03(\v2\x1a.veclog.query.SearchResultR\aresults\"\xd2\x01\n" +
 	"\n" +
 	"GetRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12!\n" +
-	"\fomit_vectors\x18\x03 \x01(\bR\vomitVectors\"t\n" +
+	"\fomit_vectors\x18\x03 \x01(\bR\vomitVectors\x12'\n" +
+	"\x0fomit_attributes\x18\x14 \x01(\bR\x0eomitAttributes\x12-\n" +
+	"\x12include_tombstones\x18\x15 \x01(\bR\x11includeTombstones\"\x8e\x01\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\fR\n" +
 	"attributes\x12#\n" +
-	"\rpacked_vector\x18\x04 \x01(\fR\fpackedVector\"h\n" +
+	"\rpacked_vector\x18\x04 \x01(\fR\fpackedVector\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"\x9b\x01\n" +
 	"\vGetResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
-	"\x04rows\x18\x02 \x03(\v2\x11.veclog.query.RowR\x04rows\"J\n" +
+	"\x04rows\x18\x02 \x03(\v2\x11.veclog.query.RowR\x04rows\x121\n" +
+	"\n" +
+	"tombstones\x18\x14 \x03(\v2\x11.veclog.query.RowR\n" +
+	"tombstones\"J\n" +
 	"\n" +
 	"ScanCursor\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
@@ -3003,48 +3043,49 @@ var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	1,  // 12: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
 	3,  // 13: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
 	14, // 14: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
-	1,  // 15: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
-	16, // 16: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
-	18, // 17: veclog.query.ScanRequest.order:type_name -> veclog.query.ScanOrder
-	14, // 18: veclog.query.OrderedPage.rows:type_name -> veclog.query.Row
-	14, // 19: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
-	16, // 20: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
-	3,  // 21: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
-	20, // 22: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
-	19, // 23: veclog.query.ScanResponse.ordered_page:type_name -> veclog.query.OrderedPage
-	1,  // 24: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
-	3,  // 25: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
-	24, // 26: veclog.query.CountResponse.facets:type_name -> veclog.query.FacetCounts
-	26, // 27: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
-	28, // 28: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
-	35, // 29: veclog.query.GetStatusResponse.term_index_errors:type_name -> veclog.query.GetStatusResponse.TermIndexErrorsEntry
-	26, // 30: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
-	1,  // 31: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
-	14, // 32: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
-	36, // 33: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
-	4,  // 34: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	10, // 35: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
-	13, // 36: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	22, // 37: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	17, // 38: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
-	31, // 39: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
-	25, // 40: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	29, // 41: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	33, // 42: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
-	7,  // 43: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	12, // 44: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
-	15, // 45: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	23, // 46: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	21, // 47: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
-	32, // 48: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
-	27, // 49: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	30, // 50: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	34, // 51: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
-	43, // [43:52] is the sub-list for method output_type
-	34, // [34:43] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	14, // 15: veclog.query.GetResponse.tombstones:type_name -> veclog.query.Row
+	1,  // 16: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
+	16, // 17: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
+	18, // 18: veclog.query.ScanRequest.order:type_name -> veclog.query.ScanOrder
+	14, // 19: veclog.query.OrderedPage.rows:type_name -> veclog.query.Row
+	14, // 20: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
+	16, // 21: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
+	3,  // 22: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
+	20, // 23: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
+	19, // 24: veclog.query.ScanResponse.ordered_page:type_name -> veclog.query.OrderedPage
+	1,  // 25: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
+	3,  // 26: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
+	24, // 27: veclog.query.CountResponse.facets:type_name -> veclog.query.FacetCounts
+	26, // 28: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
+	28, // 29: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
+	35, // 30: veclog.query.GetStatusResponse.term_index_errors:type_name -> veclog.query.GetStatusResponse.TermIndexErrorsEntry
+	26, // 31: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
+	1,  // 32: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
+	14, // 33: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
+	36, // 34: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
+	4,  // 35: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	10, // 36: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
+	13, // 37: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	22, // 38: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	17, // 39: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
+	31, // 40: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	25, // 41: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	29, // 42: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	33, // 43: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
+	7,  // 44: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	12, // 45: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
+	15, // 46: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	23, // 47: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	21, // 48: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
+	32, // 49: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	27, // 50: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	30, // 51: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	34, // 52: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
+	44, // [44:53] is the sub-list for method output_type
+	35, // [35:44] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_querypb_query_proto_init() }
