@@ -50,6 +50,7 @@ func (n *flushNode) startWorker(ctx context.Context, collection *ownedCollection
 	if id.Index == 0 {
 		collection.writers.Go(func() { n.records.followCheckpoints(ctx, collection) })
 		collection.writers.Go(func() { n.snapshots.RecordSchedule(ctx, collection.schema) })
+		collection.writers.Go(func() { n.snapshots.RecordTombstoneRetention(ctx, collection.schema) })
 	}
 	return w
 }

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -14,8 +15,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
-// readSettings adds the index and the schedule that a cluster's store records for each collection. No row depends on them, so a
-// lost document is only a warning.
+// readSettings adds the index, the schedule and the tombstone retention that a cluster's store records for each collection. No row
+// depends on them, so a lost document is only a warning.
 func (s *sourceInspector) readSettings(ctx context.Context) error {
 	for _, collection := range s.collections {
 		index, err := shardcopy.RetryWithResult(ctx, func() (*metapb.Index, error) {
@@ -36,6 +37,16 @@ func (s *sourceInspector) readSettings(ctx context.Context) error {
 			s.addWarning("Collection %q may lack its snapshot schedule; set it with `veclog snapshot schedule`: %v", collection.schema.Name, err)
 		} else if err != nil {
 			return err
+		}
+		retention, err := shardcopy.RetryWithResult(ctx, func() (time.Duration, error) {
+			return bucket.ReadTombstoneSetting(ctx, s.config.Source, collection.settings.Schema)
+		})
+		if bucket.IsMissingOrCorrupt(err) {
+			s.addWarning("Collection %q gets the tombstone retention of its creation; set it with `veclog collection tombstone-retention`: %v", collection.schema.Name, err)
+		} else if err != nil {
+			return err
+		} else {
+			collection.settings.Schema.TombstoneRetentionNs = int64(retention)
 		}
 	}
 	return nil

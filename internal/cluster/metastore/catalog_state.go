@@ -47,6 +47,8 @@ type CatalogState struct {
 	PlacementRevisions map[uint64]int64
 	// Indexes holds the approximate index of each collection that has one.
 	Indexes map[uint64]*metapb.Index
+	// ChangedTombstoneRetentions overrides the values in Collections. GetTombstoneRetention combines both.
+	ChangedTombstoneRetentions map[uint64]time.Duration
 	// Fenced holds the collections that `veclog recover` has begun to replace. They acknowledge no write.
 	Fenced map[uint64]bool
 	// Replacing holds the collections with a metapb.ReplacementFence. They acknowledge no write.
@@ -149,6 +151,8 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		snapshotRevisions:   map[uint64]int64{},
 		keyCount:            int64(len(entries)),
 		changed:             make(chan struct{}),
+
+		ChangedTombstoneRetentions: map[uint64]time.Duration{},
 	}
 	for _, addEntry := range entries {
 		addEntry(state)
@@ -243,6 +247,10 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 		id, err := parseCollectionID(name)
 		schedule := &metapb.SnapshotSchedule{}
 		return func(s *CatalogState) { s.Schedules[id] = schedule }, errors.Join(err, schedule.UnmarshalVT(value))
+	case tombstoneRetentionPrefix:
+		id, idErr := parseCollectionID(name)
+		nanoseconds, err := strconv.ParseInt(string(value), 10, 64)
+		return func(s *CatalogState) { s.ChangedTombstoneRetentions[id] = time.Duration(nanoseconds) }, errors.Join(idErr, err)
 	case restorePrefix:
 		restore := &metapb.Restore{}
 		return func(s *CatalogState) {

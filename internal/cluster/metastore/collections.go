@@ -26,7 +26,7 @@ func (a Admission) admitSchema(catalog *CatalogState, schema *metapb.Collection)
 
 // CreateCollection stores schema under a new ID and returns the stored collection. A LogGroupCount of zero means one group
 // per shard. If a collection has the name, it returns that one when dimension, metric, vector type, shard count, seal interval
-// and declarations are equal. Otherwise, and for the name of an alias, it returns ErrConflict. If the name belongs to a dropped
+// and declarations are equal, and so is its initial or current tombstone retention. Otherwise, and for the name of an alias, it returns ErrConflict. If the name belongs to a dropped
 // collection, it waits until that is freed.
 func (c *Catalog) CreateCollection(ctx context.Context, schema *metapb.Collection, admission Admission) (stored *metapb.Collection, err error) {
 	id := NewCollectionID()
@@ -36,6 +36,10 @@ func (c *Catalog) CreateCollection(ctx context.Context, schema *metapb.Collectio
 		}
 		if existing := next.readState.CollectionsByName[schema.Name]; existing != nil {
 			stored, next.resultID = existing, existing.Id
+			current := next.readState.GetTombstoneRetention(existing.Id)
+			if requested := schema.TombstoneRetentionNs; requested != existing.TombstoneRetentionNs && requested != int64(current) {
+				return fmt.Errorf("%w: collection %q exists with tombstone_retention %s", ErrConflict, existing.Name, current)
+			}
 			return checkSameSchema(existing, schema)
 		}
 		if err := next.readState.CheckNotAlias(schema.Name); err != nil {
@@ -92,7 +96,7 @@ const AnyCollectionID uint64 = 0
 // buildDropOperations returns the write of a tombstone and the deletions that accompany it.
 func buildDropOperations(collectionID uint64) []clientv3.Op {
 	operations := []clientv3.Op{clientv3.OpPut(formatCollectionKey(tombstonePrefix, collectionID), "")}
-	for _, prefix := range []string{manifestPrefix, fencePrefix, recoveryFencePrefix, indexPrefix, recordedPrefix, schedulePrefix, restorePrefix, restoreSourcePrefix, importPrefix} {
+	for _, prefix := range []string{manifestPrefix, fencePrefix, recoveryFencePrefix, indexPrefix, recordedPrefix, schedulePrefix, tombstoneRetentionPrefix, restorePrefix, restoreSourcePrefix, importPrefix} {
 		operations = append(operations, clientv3.OpDelete(formatCollectionKey(prefix, collectionID), clientv3.WithPrefix()))
 	}
 	return operations

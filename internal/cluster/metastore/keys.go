@@ -26,6 +26,8 @@ const (
 	schedulePrefix      = catalogPrefix + "schedules/"
 	restorePrefix       = catalogPrefix + "restoring/"
 	expiryClockKey      = catalogPrefix + "expiry-clock"
+	// tombstoneRetentionPrefix holds the retentions that were set after the creation of their collections.
+	tombstoneRetentionPrefix = catalogPrefix + "tombstone-retentions/"
 	// aliasAnnouncementPrefix holds the names of the aliases that are about to be switched or deleted.
 	aliasAnnouncementPrefix = catalogPrefix + "alias-announcements/"
 	// aliasDeletionKey records the revision of the last deletion of an alias, of the last announcement, or of EndAliasLeases.

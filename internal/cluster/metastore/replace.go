@@ -126,4 +126,5 @@ func (c *change) putReplacement(replacedID uint64, collection *metapb.Collection
 	c.writes = buildDropOperations(replacedID)
 	c.deleteKey(formatCollectionKey(placementPrefix, replacedID))
 	c.putCollection(settings)
+	c.inheritTombstoneRetention(collection, replacedID)
 }

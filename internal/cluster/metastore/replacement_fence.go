@@ -71,6 +71,9 @@ func (r SnapshotStore) PublishReplacement(ctx context.Context, settings *metapb.
 		next.writes = buildDropOperations(fence.CollectionId)
 		next.deleteKey(formatCollectionKey(placementPrefix, fence.CollectionId))
 		next.putRestoredCollection(merged, restore)
+		if schema.TombstoneRetentionNs == 0 {
+			next.inheritTombstoneRetention(schema, fence.CollectionId)
+		}
 		return nil
 	})
 }

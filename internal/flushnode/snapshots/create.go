@@ -108,3 +108,22 @@ func (m *Manager) RecordSchedule(ctx context.Context, schema *metapb.Collection)
 		catalog, err = m.Metadata.WaitUntil(ctx, func(next *metastore.CatalogState) bool { return !next.Schedules[schema.Id].EqualVT(schedule) })
 	}
 }
+
+// RecordTombstoneRetention is RecordSchedule for a changed tombstone retention. The stored schema has the initial one.
+func (m *Manager) RecordTombstoneRetention(ctx context.Context, schema *metapb.Collection) {
+	for recorded := time.Duration(-1); ; {
+		catalog, err := m.Metadata.WaitUntil(ctx, func(next *metastore.CatalogState) bool {
+			retention, isChanged := next.ChangedTombstoneRetentions[schema.Id]
+			return isChanged && retention != recorded
+		})
+		if err != nil {
+			return
+		}
+		recorded = catalog.GetTombstoneRetention(schema.Id)
+		if m.retryOperation(ctx, "write_tombstone_setting", schema.Name, func(ctx context.Context) error {
+			return bucket.WriteTombstoneSetting(ctx, m.Store, schema.Id, recorded, catalog.Revision)
+		}) != nil {
+			return
+		}
+	}
+}

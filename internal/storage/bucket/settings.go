@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -16,8 +17,9 @@ import (
 
 // The directories of the settings that can change. Objects are immutable, so a change is a new document.
 const (
-	indexSettingDirectory    = "index-settings/"
-	scheduleSettingDirectory = "schedule-settings/"
+	indexSettingDirectory     = "index-settings/"
+	scheduleSettingDirectory  = "schedule-settings/"
+	tombstoneSettingDirectory = "tombstone-settings/"
 	// aliasesPrefix is at the root, because aliases belong to the cluster.
 	aliasesPrefix = "aliases/"
 	// aliasesCopyPrefix sorts after checkpointsPrefix, so a copy in key order has aliases that are as recent as its records.
@@ -28,10 +30,11 @@ const (
 type settingValue struct {
 	TargetRecall float64 `json:"target_recall,omitempty"`
 	// Index is the whole metapb.Index in base64. Releases before feature version 3 wrote none.
-	Index           string  `json:"index,omitempty"`
-	IntervalMillis  int64   `json:"interval_ms,omitempty"`
-	RetentionMillis int64   `json:"retention_ms,omitempty"`
-	Aliases         Aliases `json:"aliases,omitzero"`
+	Index                   string  `json:"index,omitempty"`
+	IntervalMillis          int64   `json:"interval_ms,omitempty"`
+	RetentionMillis         int64   `json:"retention_ms,omitempty"`
+	Aliases                 Aliases `json:"aliases,omitzero"`
+	TombstoneRetentionNanos int64   `json:"tombstone_retention_ns,omitempty"`
 }
 
 // settingDocument records a setting as of one metadata revision.
@@ -131,6 +134,21 @@ func ReadScheduleSetting(ctx context.Context, store objectstore.Store, collectio
 func WriteScheduleSetting(ctx context.Context, store objectstore.Store, collectionID uint64, schedule *metapb.SnapshotSchedule, revision int64) error {
 	value := settingValue{IntervalMillis: schedule.GetIntervalMs(), RetentionMillis: schedule.GetRetentionMs()}
 	return writeSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+scheduleSettingDirectory, value, revision)
+}
+
+// ReadTombstoneSetting returns the current tombstone retention of a collection, which is that of schema unless the bucket records a change.
+func ReadTombstoneSetting(ctx context.Context, store objectstore.Store, schema *metapb.Collection) (time.Duration, error) {
+	keys, value, err := readSetting(ctx, store, manifest.GetCollectionPrefix(schema.Id)+tombstoneSettingDirectory)
+	if err != nil || len(keys) == 0 {
+		return time.Duration(schema.TombstoneRetentionNs), err
+	}
+	return time.Duration(value.TombstoneRetentionNanos), nil
+}
+
+// WriteTombstoneSetting records the tombstone retention that a collection had at revision.
+func WriteTombstoneSetting(ctx context.Context, store objectstore.Store, collectionID uint64, retention time.Duration, revision int64) error {
+	value := settingValue{TombstoneRetentionNanos: int64(retention)}
+	return writeSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+tombstoneSettingDirectory, value, revision)
 }
 
 // Aliases holds the collection name of each alias. It is nil if a store does not record them.

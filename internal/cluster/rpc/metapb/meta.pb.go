@@ -416,8 +416,10 @@ type Collection struct {
 	// Keys the hash of the query nodes' key index, and so the scan order. No API call returns it. It needs feature
 	// version 3, and is zero in a collection that was created below that.
 	KeyHashSecret uint64 `protobuf:"fixed64,16,opt,name=key_hash_secret,json=keyHashSecret,proto3" json:"key_hash_secret,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The value at the collection's creation; metastore.CatalogState.GetTombstoneRetention returns the current one. It needs feature version 5.
+	TombstoneRetentionNs int64 `protobuf:"varint,20,opt,name=tombstone_retention_ns,json=tombstoneRetentionNs,proto3" json:"tombstone_retention_ns,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Collection) Reset() {
@@ -523,6 +525,13 @@ func (x *Collection) GetAttributeDeclarations() []*AttributeDeclaration {
 func (x *Collection) GetKeyHashSecret() uint64 {
 	if x != nil {
 		return x.KeyHashSecret
+	}
+	return 0
+}
+
+func (x *Collection) GetTombstoneRetentionNs() int64 {
+	if x != nil {
+		return x.TombstoneRetentionNs
 	}
 	return 0
 }
@@ -1050,7 +1059,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18) \x01(\x06R\tprocessId\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18* \x01(\bR\tisRetired\"\xd7\x03\n" +
+	"is_retired\x18* \x01(\bR\tisRetired\"\x8d\x04\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1065,7 +1074,8 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"vectorType\x12+\n" +
 	"\x11initial_positions\x18\x0f \x03(\x04R\x10initialPositions\x12X\n" +
 	"\x16attribute_declarations\x18\r \x03(\v2!.veclog.meta.AttributeDeclarationR\x15attributeDeclarations\x12&\n" +
-	"\x0fkey_hash_secret\x18\x10 \x01(\x06R\rkeyHashSecret\">\n" +
+	"\x0fkey_hash_secret\x18\x10 \x01(\x06R\rkeyHashSecret\x124\n" +
+	"\x16tombstone_retention_ns\x18\x14 \x01(\x03R\x14tombstoneRetentionNs\">\n" +
 	"\x14AttributeDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\"\xf4\x02\n" +

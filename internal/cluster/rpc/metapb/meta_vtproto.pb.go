@@ -93,6 +93,7 @@ func (m *Collection) CloneVT() *Collection {
 	r.LogGroupCount = m.LogGroupCount
 	r.VectorType = m.VectorType
 	r.KeyHashSecret = m.KeyHashSecret
+	r.TombstoneRetentionNs = m.TombstoneRetentionNs
 	if rhs := m.InitialPositions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -484,6 +485,9 @@ func (this *Collection) EqualVT(that *Collection) bool {
 		}
 	}
 	if this.KeyHashSecret != that.KeyHashSecret {
+		return false
+	}
+	if this.TombstoneRetentionNs != that.TombstoneRetentionNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1060,6 +1064,13 @@ func (m *Collection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TombstoneRetentionNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneRetentionNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.KeyHashSecret != 0 {
 		i -= 8
@@ -1778,6 +1789,9 @@ func (m *Collection) SizeVT() (n int) {
 	}
 	if m.KeyHashSecret != 0 {
 		n += 10
+	}
+	if m.TombstoneRetentionNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TombstoneRetentionNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2916,6 +2930,25 @@ func (m *Collection) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KeyHashSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneRetentionNs", wireType)
+			}
+			m.TombstoneRetentionNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TombstoneRetentionNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5155,6 +5188,25 @@ func (m *Collection) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KeyHashSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneRetentionNs", wireType)
+			}
+			m.TombstoneRetentionNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TombstoneRetentionNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
