@@ -40,6 +40,8 @@ type Collection struct {
 	// AttributeTypes, unless empty, declares every attribute, such as "licence" or "camera.make". A type is "string", "number",
 	// "integer", "boolean", "timestamp", "object", or "list<T>" of one of those. Any other attribute or type is then invalid.
 	AttributeTypes map[string]string
+	// TombstoneRetention is for how long the key and version of a delete are kept. Versions and Changes require it.
+	TombstoneRetention time.Duration
 	// ID changes when a collection is created again under the same name.
 	ID string
 }
@@ -76,8 +78,18 @@ func (c *Client) CreateCollection(ctx context.Context, collection Collection) (C
 	if collection.SealInterval != 0 {
 		request.SealInterval = durationpb.New(collection.SealInterval)
 	}
+	if collection.TombstoneRetention != 0 {
+		request.TombstoneRetention = durationpb.New(collection.TombstoneRetention)
+	}
 	response, err := invokeChange(ctx, c, veclogv1.VeclogClient.CreateCollection, request)
 	c.vectorTypes.recordCollection(response)
+	return decodeCollection(response), err
+}
+
+// SetTombstoneRetention changes Collection.TombstoneRetention, also for the tombstones that still exist. Zero ends the retention.
+func (c *Client) SetTombstoneRetention(ctx context.Context, collection string, retention time.Duration) (Collection, error) {
+	request := &veclogv1.SetTombstoneRetentionRequest{Collection: collection, Retention: durationpb.New(retention)}
+	response, err := invokeChange(ctx, c, veclogv1.VeclogClient.SetTombstoneRetention, request)
 	return decodeCollection(response), err
 }
 
@@ -171,6 +183,8 @@ func decodeCollection(collection *veclogv1.Collection) Collection {
 		LogGroupCount:  int(collection.GetLogGroupCount()),
 		ID:             collection.GetId(),
 		AttributeTypes: collection.GetAttributeTypes(),
+
+		TombstoneRetention: collection.GetTombstoneRetention().AsDuration(),
 	}
 }
 

@@ -24,6 +24,8 @@ var (
 	ErrOverloaded      = errors.New("overloaded")
 	ErrUnavailable     = errors.New("unavailable")
 	ErrAccessDenied    = errors.New("access denied")
+	// ErrCursorExpired means that a cursor of Changes may have missed a delete, or belongs to another collection.
+	ErrCursorExpired = errors.New("cursor expired")
 )
 
 var errorsByCode = map[codes.Code]error{
@@ -34,6 +36,7 @@ var errorsByCode = map[codes.Code]error{
 	codes.Unavailable:       ErrUnavailable,
 	codes.Unauthenticated:   ErrAccessDenied,
 	codes.PermissionDenied:  ErrAccessDenied,
+	codes.OutOfRange:        ErrCursorExpired,
 	codes.Canceled:          context.Canceled,
 	codes.DeadlineExceeded:  context.DeadlineExceeded,
 }

@@ -10,6 +10,7 @@ http:
     - selector: veclog.v1.Veclog.DropCollection
       delete: "/v1/collections/{name}"
       additional_bindings: [{post: "/v1/collections/{name}/drop", body: "*"}]
+    - {selector: veclog.v1.Veclog.SetTombstoneRetention, post: "/v1/collections/{collection}/tombstone-retention", body: "*"}
     - {selector: veclog.v1.Veclog.SetAlias, put: "/v1/aliases/{alias}", body: "*"}
     - {selector: veclog.v1.Veclog.ListAliases, get: /v1/aliases}
     - {selector: veclog.v1.Veclog.DeleteAlias, delete: "/v1/aliases/{alias}"}
@@ -22,6 +23,7 @@ http:
     - {selector: veclog.v1.Veclog.BatchSearch, post: "/v1/collections/{collection}/batch-search", body: "*"}
     - {selector: veclog.v1.Veclog.Get, post: "/v1/collections/{collection}/get", body: "*"}
     - {selector: veclog.v1.Veclog.Scan, post: "/v1/collections/{collection}/scan", body: "*"}
+    - {selector: veclog.v1.Veclog.Changes, post: "/v1/collections/{collection}/changes", body: "*"}
     - {selector: veclog.v1.Veclog.Count, post: "/v1/collections/{collection}/count", body: "*"}
     - {selector: veclog.v1.Veclog.Flush, post: "/v1/collections/{collection}/flush", body: "*"}
     - {selector: veclog.v1.Veclog.CreateIndex, post: "/v1/collections/{collection}/index", body: "*"}

@@ -1798,8 +1798,10 @@ type Collection struct {
 	VectorType string `protobuf:"bytes,12,opt,name=vector_type,json=vectorType,proto3" json:"vector_type,omitempty"`
 	// Empty if the collection accepts any attributes.
 	AttributeTypes map[string]string `protobuf:"bytes,13,rep,name=attribute_types,json=attributeTypes,proto3" json:"attribute_types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent if the collection retains no tombstones.
+	TombstoneRetention *durationpb.Duration `protobuf:"bytes,20,opt,name=tombstone_retention,json=tombstoneRetention,proto3" json:"tombstone_retention,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Collection) Reset() {
@@ -1895,6 +1897,13 @@ func (x *Collection) GetAttributeTypes() map[string]string {
 	return nil
 }
 
+func (x *Collection) GetTombstoneRetention() *durationpb.Duration {
+	if x != nil {
+		return x.TombstoneRetention
+	}
+	return nil
+}
+
 type CreateCollectionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Matches [A-Za-z][A-Za-z0-9_-]{0,63}.
@@ -1914,8 +1923,10 @@ type CreateCollectionRequest struct {
 	// Declares up to 256 attributes, such as "licence" or "camera.make". A type is "string", "number", "integer", "boolean",
 	// "timestamp", "object", or "list<T>" of one of those. Unless it is empty, any other attribute or type is invalid.
 	AttributeTypes map[string]string `protobuf:"bytes,13,rep,name=attribute_types,json=attributeTypes,proto3" json:"attribute_types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For how long the key and version of a delete are kept: 1 s to 100 years; default none. Versions and Changes require it.
+	TombstoneRetention *durationpb.Duration `protobuf:"bytes,20,opt,name=tombstone_retention,json=tombstoneRetention,proto3" json:"tombstone_retention,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CreateCollectionRequest) Reset() {
@@ -2004,6 +2015,75 @@ func (x *CreateCollectionRequest) GetAttributeTypes() map[string]string {
 	return nil
 }
 
+func (x *CreateCollectionRequest) GetTombstoneRetention() *durationpb.Duration {
+	if x != nil {
+		return x.TombstoneRetention
+	}
+	return nil
+}
+
+type SetTombstoneRetentionRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// Required. It is 1 s to 100 years, or 0 to retain no tombstones. It also applies to the tombstones that still exist.
+	Retention *durationpb.Duration `protobuf:"bytes,2,opt,name=retention,proto3" json:"retention,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection has this ID.
+	ExpectedId    string `protobuf:"bytes,3,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTombstoneRetentionRequest) Reset() {
+	*x = SetTombstoneRetentionRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTombstoneRetentionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTombstoneRetentionRequest) ProtoMessage() {}
+
+func (x *SetTombstoneRetentionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTombstoneRetentionRequest.ProtoReflect.Descriptor instead.
+func (*SetTombstoneRetentionRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *SetTombstoneRetentionRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *SetTombstoneRetentionRequest) GetRetention() *durationpb.Duration {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *SetTombstoneRetentionRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
 type ListCollectionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2012,7 +2092,7 @@ type ListCollectionsRequest struct {
 
 func (x *ListCollectionsRequest) Reset() {
 	*x = ListCollectionsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2104,7 @@ func (x *ListCollectionsRequest) String() string {
 func (*ListCollectionsRequest) ProtoMessage() {}
 
 func (x *ListCollectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2117,7 @@ func (x *ListCollectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListCollectionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
 }
 
 type ListCollectionsResponse struct {
@@ -2049,7 +2129,7 @@ type ListCollectionsResponse struct {
 
 func (x *ListCollectionsResponse) Reset() {
 	*x = ListCollectionsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2141,7 @@ func (x *ListCollectionsResponse) String() string {
 func (*ListCollectionsResponse) ProtoMessage() {}
 
 func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2154,7 @@ func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListCollectionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListCollectionsResponse) GetCollections() []*Collection {
@@ -2097,7 +2177,7 @@ type DescribeCollectionRequest struct {
 
 func (x *DescribeCollectionRequest) Reset() {
 	*x = DescribeCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2189,7 @@ func (x *DescribeCollectionRequest) String() string {
 func (*DescribeCollectionRequest) ProtoMessage() {}
 
 func (x *DescribeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2202,7 @@ func (x *DescribeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DescribeCollectionRequest) GetName() string {
@@ -2163,7 +2243,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2255,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2268,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -2227,7 +2307,7 @@ type DropCollectionResponse struct {
 
 func (x *DropCollectionResponse) Reset() {
 	*x = DropCollectionResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2319,7 @@ func (x *DropCollectionResponse) String() string {
 func (*DropCollectionResponse) ProtoMessage() {}
 
 func (x *DropCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2332,7 @@ func (x *DropCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionResponse.ProtoReflect.Descriptor instead.
 func (*DropCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
 }
 
 type BeginCallRequest struct {
@@ -2263,7 +2343,7 @@ type BeginCallRequest struct {
 
 func (x *BeginCallRequest) Reset() {
 	*x = BeginCallRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2355,7 @@ func (x *BeginCallRequest) String() string {
 func (*BeginCallRequest) ProtoMessage() {}
 
 func (x *BeginCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2368,7 @@ func (x *BeginCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginCallRequest.ProtoReflect.Descriptor instead.
 func (*BeginCallRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
 }
 
 type BeginCallResponse struct {
@@ -2300,7 +2380,7 @@ type BeginCallResponse struct {
 
 func (x *BeginCallResponse) Reset() {
 	*x = BeginCallResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2392,7 @@ func (x *BeginCallResponse) String() string {
 func (*BeginCallResponse) ProtoMessage() {}
 
 func (x *BeginCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2405,7 @@ func (x *BeginCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginCallResponse.ProtoReflect.Descriptor instead.
 func (*BeginCallResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BeginCallResponse) GetCallId() string {
@@ -2360,7 +2440,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2452,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2465,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Index) GetState() string {
@@ -2460,7 +2540,7 @@ type RecallMeasurement struct {
 
 func (x *RecallMeasurement) Reset() {
 	*x = RecallMeasurement{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2552,7 @@ func (x *RecallMeasurement) String() string {
 func (*RecallMeasurement) ProtoMessage() {}
 
 func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2565,7 @@ func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMeasurement.ProtoReflect.Descriptor instead.
 func (*RecallMeasurement) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecallMeasurement) GetRecall() float64 {
@@ -2529,7 +2609,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2621,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2634,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CreateIndexRequest) GetCollection() string {
@@ -2587,7 +2667,7 @@ type DescribeIndexRequest struct {
 
 func (x *DescribeIndexRequest) Reset() {
 	*x = DescribeIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2679,7 @@ func (x *DescribeIndexRequest) String() string {
 func (*DescribeIndexRequest) ProtoMessage() {}
 
 func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2692,7 @@ func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeIndexRequest.ProtoReflect.Descriptor instead.
 func (*DescribeIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DescribeIndexRequest) GetCollection() string {
@@ -2634,7 +2714,7 @@ type Alias struct {
 
 func (x *Alias) Reset() {
 	*x = Alias{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2726,7 @@ func (x *Alias) String() string {
 func (*Alias) ProtoMessage() {}
 
 func (x *Alias) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2739,7 @@ func (x *Alias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alias.ProtoReflect.Descriptor instead.
 func (*Alias) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Alias) GetAlias() string {
@@ -2695,7 +2775,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2787,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2800,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -2752,7 +2832,7 @@ type ListAliasesRequest struct {
 
 func (x *ListAliasesRequest) Reset() {
 	*x = ListAliasesRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2844,7 @@ func (x *ListAliasesRequest) String() string {
 func (*ListAliasesRequest) ProtoMessage() {}
 
 func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2857,7 @@ func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAliasesRequest.ProtoReflect.Descriptor instead.
 func (*ListAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
 }
 
 type ListAliasesResponse struct {
@@ -2789,7 +2869,7 @@ type ListAliasesResponse struct {
 
 func (x *ListAliasesResponse) Reset() {
 	*x = ListAliasesResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2881,7 @@ func (x *ListAliasesResponse) String() string {
 func (*ListAliasesResponse) ProtoMessage() {}
 
 func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2894,7 @@ func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAliasesResponse.ProtoReflect.Descriptor instead.
 func (*ListAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListAliasesResponse) GetAliases() []*Alias {
@@ -2833,7 +2913,7 @@ type DeleteAliasRequest struct {
 
 func (x *DeleteAliasRequest) Reset() {
 	*x = DeleteAliasRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2925,7 @@ func (x *DeleteAliasRequest) String() string {
 func (*DeleteAliasRequest) ProtoMessage() {}
 
 func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2938,7 @@ func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAliasRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAliasRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DeleteAliasRequest) GetAlias() string {
@@ -2876,7 +2956,7 @@ type DeleteAliasResponse struct {
 
 func (x *DeleteAliasResponse) Reset() {
 	*x = DeleteAliasResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2968,7 @@ func (x *DeleteAliasResponse) String() string {
 func (*DeleteAliasResponse) ProtoMessage() {}
 
 func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2981,7 @@ func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAliasResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAliasResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
 }
 
 type DropIndexRequest struct {
@@ -2915,7 +2995,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3007,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3020,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DropIndexRequest) GetCollection() string {
@@ -2965,7 +3045,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3057,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3070,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
 }
 
 type Row struct {
@@ -3014,7 +3094,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3106,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3119,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Row) GetKey() string {
@@ -3105,7 +3185,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3197,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3210,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Producer) GetId() []byte {
@@ -3178,7 +3258,7 @@ type GetWriteTicketRequest struct {
 
 func (x *GetWriteTicketRequest) Reset() {
 	*x = GetWriteTicketRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3270,7 @@ func (x *GetWriteTicketRequest) String() string {
 func (*GetWriteTicketRequest) ProtoMessage() {}
 
 func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3283,7 @@ func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetWriteTicketRequest) GetCollection() string {
@@ -3222,7 +3302,7 @@ type GetWriteTicketResponse struct {
 
 func (x *GetWriteTicketResponse) Reset() {
 	*x = GetWriteTicketResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3314,7 @@ func (x *GetWriteTicketResponse) String() string {
 func (*GetWriteTicketResponse) ProtoMessage() {}
 
 func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3327,7 @@ func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketResponse.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetWriteTicketResponse) GetWriteTicket() *WriteTicket {
@@ -3273,7 +3353,7 @@ type WriteTicket struct {
 
 func (x *WriteTicket) Reset() {
 	*x = WriteTicket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3365,7 @@ func (x *WriteTicket) String() string {
 func (*WriteTicket) ProtoMessage() {}
 
 func (x *WriteTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3378,7 @@ func (x *WriteTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteTicket.ProtoReflect.Descriptor instead.
 func (*WriteTicket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WriteTicket) GetValue() []byte {
@@ -3338,7 +3418,7 @@ type CloseProducerRequest struct {
 
 func (x *CloseProducerRequest) Reset() {
 	*x = CloseProducerRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3430,7 @@ func (x *CloseProducerRequest) String() string {
 func (*CloseProducerRequest) ProtoMessage() {}
 
 func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3443,7 @@ func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerRequest.ProtoReflect.Descriptor instead.
 func (*CloseProducerRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CloseProducerRequest) GetCollection() string {
@@ -3402,7 +3482,7 @@ type CloseProducerResponse struct {
 
 func (x *CloseProducerResponse) Reset() {
 	*x = CloseProducerResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3494,7 @@ func (x *CloseProducerResponse) String() string {
 func (*CloseProducerResponse) ProtoMessage() {}
 
 func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3507,7 @@ func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerResponse.ProtoReflect.Descriptor instead.
 func (*CloseProducerResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
 }
 
 type InsertRequest struct {
@@ -3458,7 +3538,7 @@ type InsertRequest struct {
 
 func (x *InsertRequest) Reset() {
 	*x = InsertRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3550,7 @@ func (x *InsertRequest) String() string {
 func (*InsertRequest) ProtoMessage() {}
 
 func (x *InsertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3563,7 @@ func (x *InsertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertRequest.ProtoReflect.Descriptor instead.
 func (*InsertRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *InsertRequest) GetCollection() string {
@@ -3572,7 +3652,7 @@ type RowUpdate struct {
 
 func (x *RowUpdate) Reset() {
 	*x = RowUpdate{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3664,7 @@ func (x *RowUpdate) String() string {
 func (*RowUpdate) ProtoMessage() {}
 
 func (x *RowUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +3677,7 @@ func (x *RowUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowUpdate.ProtoReflect.Descriptor instead.
 func (*RowUpdate) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RowUpdate) GetKey() string {
@@ -3649,7 +3729,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3741,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3754,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *UpdateRequest) GetCollection() string {
@@ -3750,7 +3830,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3762,7 +3842,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3775,7 +3855,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -3844,7 +3924,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +3936,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +3949,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -3902,7 +3982,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +3994,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +4007,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -3968,7 +4048,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4060,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4073,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
@@ -4019,7 +4099,7 @@ type StreamedWrite struct {
 
 func (x *StreamedWrite) Reset() {
 	*x = StreamedWrite{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4031,7 +4111,7 @@ func (x *StreamedWrite) String() string {
 func (*StreamedWrite) ProtoMessage() {}
 
 func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4044,7 +4124,7 @@ func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
 func (*StreamedWrite) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StreamedWrite) GetId() uint64 {
@@ -4094,7 +4174,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4186,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4199,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *WriteStreamResponse) GetResults() []*StreamedResult {
@@ -4151,7 +4231,7 @@ type StreamedResult struct {
 
 func (x *StreamedResult) Reset() {
 	*x = StreamedResult{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4243,7 @@ func (x *StreamedResult) String() string {
 func (*StreamedResult) ProtoMessage() {}
 
 func (x *StreamedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +4256,7 @@ func (x *StreamedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
 func (*StreamedResult) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *StreamedResult) GetId() uint64 {
@@ -4270,7 +4350,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4362,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4375,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -4480,7 +4560,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4572,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4585,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Hit) GetKey() string {
@@ -4581,7 +4661,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4593,7 +4673,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4606,7 +4686,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -4676,7 +4756,7 @@ type QueryNodeProfile struct {
 
 func (x *QueryNodeProfile) Reset() {
 	*x = QueryNodeProfile{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4688,7 +4768,7 @@ func (x *QueryNodeProfile) String() string {
 func (*QueryNodeProfile) ProtoMessage() {}
 
 func (x *QueryNodeProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4701,7 +4781,7 @@ func (x *QueryNodeProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryNodeProfile.ProtoReflect.Descriptor instead.
 func (*QueryNodeProfile) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *QueryNodeProfile) GetNode() string {
@@ -4797,7 +4877,7 @@ type BatchSearchRequest struct {
 
 func (x *BatchSearchRequest) Reset() {
 	*x = BatchSearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4809,7 +4889,7 @@ func (x *BatchSearchRequest) String() string {
 func (*BatchSearchRequest) ProtoMessage() {}
 
 func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4822,7 +4902,7 @@ func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchRequest.ProtoReflect.Descriptor instead.
 func (*BatchSearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *BatchSearchRequest) GetCollection() string {
@@ -4872,7 +4952,7 @@ type BatchSearchResponse struct {
 
 func (x *BatchSearchResponse) Reset() {
 	*x = BatchSearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4884,7 +4964,7 @@ func (x *BatchSearchResponse) String() string {
 func (*BatchSearchResponse) ProtoMessage() {}
 
 func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4897,7 +4977,7 @@ func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchResponse.ProtoReflect.Descriptor instead.
 func (*BatchSearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *BatchSearchResponse) GetResults() []*SearchResponse {
@@ -4930,7 +5010,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4942,7 +5022,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4955,7 +5035,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -5011,7 +5091,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5023,7 +5103,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5036,7 +5116,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -5083,7 +5163,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5095,7 +5175,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5108,7 +5188,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ScanRequest) GetCollection() string {
@@ -5217,7 +5297,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5229,7 +5309,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5242,7 +5322,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -5273,6 +5353,343 @@ func (x *ScanResponse) GetAttributesJson() []byte {
 	return nil
 }
 
+type ChangesRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// The next_cursor of the previous page. An empty one starts with the current rows and the retained tombstones.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The most changes of the page: 1 to 10,000; default 1,000.
+	Limit *uint32 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// For how long to wait for a change if there is none: at most 60 s; default no time. The wait ends before the call's deadline.
+	Wait *durationpb.Duration `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	// Selects the shards whose index modulo part_count is part. part_count is 1 to the shard count; default 1.
+	// A cursor belongs to one part.
+	Part      uint32  `protobuf:"varint,5,opt,name=part,proto3" json:"part,omitempty"`
+	PartCount *uint32 `protobuf:"varint,6,opt,name=part_count,json=partCount,proto3,oneof" json:"part_count,omitempty"`
+	// These select the writes that is_caught_up refers to.
+	Positions   []string `protobuf:"bytes,7,rep,name=positions,proto3" json:"positions,omitempty"`
+	Consistency string   `protobuf:"bytes,8,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// Returns the rows without their vectors.
+	OmitVectors bool `protobuf:"varint,9,opt,name=omit_vectors,json=omitVectors,proto3" json:"omit_vectors,omitempty"`
+	// For gRPC only: return each vector in Change.stored_vector.
+	UseStoredVectors bool `protobuf:"varint,10,opt,name=use_stored_vectors,json=useStoredVectors,proto3" json:"use_stored_vectors,omitempty"`
+	// As in SearchRequest.
+	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangesRequest) Reset() {
+	*x = ChangesRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangesRequest) ProtoMessage() {}
+
+func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
+func (*ChangesRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *ChangesRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *ChangesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ChangesRequest) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+func (x *ChangesRequest) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetPartCount() uint32 {
+	if x != nil && x.PartCount != nil {
+		return *x.PartCount
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetPositions() []string {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *ChangesRequest) GetConsistency() string {
+	if x != nil {
+		return x.Consistency
+	}
+	return ""
+}
+
+func (x *ChangesRequest) GetOmitVectors() bool {
+	if x != nil {
+		return x.OmitVectors
+	}
+	return false
+}
+
+func (x *ChangesRequest) GetUseStoredVectors() bool {
+	if x != nil {
+		return x.UseStoredVectors
+	}
+	return false
+}
+
+func (x *ChangesRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
+// Change is the latest write of one key.
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// A delete has no vector and no attributes.
+	Deleted bool `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// 0 if the key has no version.
+	Version    uint64           `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Vector     []float32        `protobuf:"fixed32,4,rep,packed,name=vector,proto3" json:"vector,omitempty"`
+	Attributes *structpb.Struct `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// For gRPC only. See Row.exact_integers.
+	ExactIntegers *structpb.Struct `protobuf:"bytes,6,opt,name=exact_integers,json=exactIntegers,proto3" json:"exact_integers,omitempty"`
+	// For gRPC only: the vector as InsertRequest.packed_vectors encodes it, in ChangesResponse.stored_vector_type.
+	StoredVector []byte `protobuf:"bytes,7,opt,name=stored_vector,json=storedVector,proto3" json:"stored_vector,omitempty"`
+	// The key's shard, and the position of the write in it. A later change of the key has a higher position.
+	Shard         uint32 `protobuf:"varint,8,opt,name=shard,proto3" json:"shard,omitempty"`
+	Position      uint64 `protobuf:"varint,9,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *Change) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Change) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Change) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Change) GetVector() []float32 {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
+func (x *Change) GetAttributes() *structpb.Struct {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *Change) GetExactIntegers() *structpb.Struct {
+	if x != nil {
+		return x.ExactIntegers
+	}
+	return nil
+}
+
+func (x *Change) GetStoredVector() []byte {
+	if x != nil {
+		return x.StoredVector
+	}
+	return nil
+}
+
+func (x *Change) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Change) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+type ChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Has each key at most once. A page can have fewer than limit changes, or none, although more exist.
+	Changes []*Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Never empty. Every gateway accepts it.
+	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// The position token of the views that were read.
+	Position string `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	// The pages so far include every write that another read with the same positions and consistency would have seen.
+	IsCaughtUp bool `protobuf:"varint,4,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
+	// An upper bound on the changes that followed next_cursor during the call.
+	RemainingCount uint64 `protobuf:"varint,5,opt,name=remaining_count,json=remainingCount,proto3" json:"remaining_count,omitempty"`
+	// For gRPC only: with use_stored_vectors, the collection's vector_type.
+	StoredVectorType string `protobuf:"bytes,6,opt,name=stored_vector_type,json=storedVectorType,proto3" json:"stored_vector_type,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ChangesResponse) Reset() {
+	*x = ChangesResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangesResponse) ProtoMessage() {}
+
+func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
+func (*ChangesResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *ChangesResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ChangesResponse) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *ChangesResponse) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *ChangesResponse) GetIsCaughtUp() bool {
+	if x != nil {
+		return x.IsCaughtUp
+	}
+	return false
+}
+
+func (x *ChangesResponse) GetRemainingCount() uint64 {
+	if x != nil {
+		return x.RemainingCount
+	}
+	return 0
+}
+
+func (x *ChangesResponse) GetStoredVectorType() string {
+	if x != nil {
+		return x.StoredVectorType
+	}
+	return ""
+}
+
 type CountRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Collection  string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -5295,7 +5712,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5307,7 +5724,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5320,7 +5737,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -5398,7 +5815,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5410,7 +5827,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5423,7 +5840,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -5458,7 +5875,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5470,7 +5887,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5483,7 +5900,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Facet) GetAttribute() string {
@@ -5514,7 +5931,7 @@ type FacetValue struct {
 
 func (x *FacetValue) Reset() {
 	*x = FacetValue{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5526,7 +5943,7 @@ func (x *FacetValue) String() string {
 func (*FacetValue) ProtoMessage() {}
 
 func (x *FacetValue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5539,7 +5956,7 @@ func (x *FacetValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
 func (*FacetValue) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *FacetValue) GetValue() *structpb.Value {
@@ -5577,7 +5994,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5589,7 +6006,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5602,7 +6019,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -5651,7 +6068,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5663,7 +6080,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5676,7 +6093,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -5702,7 +6119,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5714,7 +6131,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5727,7 +6144,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -5746,7 +6163,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5758,7 +6175,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5771,7 +6188,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -5790,7 +6207,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5802,7 +6219,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5815,7 +6232,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -5842,7 +6259,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5854,7 +6271,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5867,7 +6284,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -5928,7 +6345,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5940,7 +6357,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5953,7 +6370,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -5973,7 +6390,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5985,7 +6402,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5998,7 +6415,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -6025,7 +6442,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6037,7 +6454,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6050,7 +6467,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -6090,7 +6507,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6102,7 +6519,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6115,7 +6532,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -6184,7 +6601,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6196,7 +6613,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6209,7 +6626,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *GetStatusRequest) GetSelection() *StatusSelection {
@@ -6232,7 +6649,7 @@ type StatusSelection struct {
 
 func (x *StatusSelection) Reset() {
 	*x = StatusSelection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6244,7 +6661,7 @@ func (x *StatusSelection) String() string {
 func (*StatusSelection) ProtoMessage() {}
 
 func (x *StatusSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6257,7 +6674,7 @@ func (x *StatusSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusSelection.ProtoReflect.Descriptor instead.
 func (*StatusSelection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *StatusSelection) GetCollectionName() string {
@@ -6291,7 +6708,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6303,7 +6720,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6316,7 +6733,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -6376,7 +6793,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6388,7 +6805,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6401,7 +6818,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -6461,7 +6878,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6473,7 +6890,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6486,7 +6903,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -6598,7 +7015,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6610,7 +7027,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6623,7 +7040,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -6684,7 +7101,7 @@ type CallCounters struct {
 
 func (x *CallCounters) Reset() {
 	*x = CallCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6696,7 +7113,7 @@ func (x *CallCounters) String() string {
 func (*CallCounters) ProtoMessage() {}
 
 func (x *CallCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6709,7 +7126,7 @@ func (x *CallCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallCounters.ProtoReflect.Descriptor instead.
 func (*CallCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *CallCounters) GetMethod() string {
@@ -6776,7 +7193,7 @@ type ErrorCounter struct {
 
 func (x *ErrorCounter) Reset() {
 	*x = ErrorCounter{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6788,7 +7205,7 @@ func (x *ErrorCounter) String() string {
 func (*ErrorCounter) ProtoMessage() {}
 
 func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6801,7 +7218,7 @@ func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorCounter.ProtoReflect.Descriptor instead.
 func (*ErrorCounter) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ErrorCounter) GetCode() string {
@@ -6843,7 +7260,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6855,7 +7272,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6868,7 +7285,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -6902,7 +7319,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6914,7 +7331,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6927,7 +7344,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -7004,7 +7421,7 @@ type CollectionSummary struct {
 
 func (x *CollectionSummary) Reset() {
 	*x = CollectionSummary{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7016,7 +7433,7 @@ func (x *CollectionSummary) String() string {
 func (*CollectionSummary) ProtoMessage() {}
 
 func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7029,7 +7446,7 @@ func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSummary.ProtoReflect.Descriptor instead.
 func (*CollectionSummary) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *CollectionSummary) GetState() string {
@@ -7122,7 +7539,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7134,7 +7551,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7147,7 +7564,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ShardMap) GetStates() []uint32 {
@@ -7185,7 +7602,7 @@ type ShardDetail struct {
 
 func (x *ShardDetail) Reset() {
 	*x = ShardDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7197,7 +7614,7 @@ func (x *ShardDetail) String() string {
 func (*ShardDetail) ProtoMessage() {}
 
 func (x *ShardDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7210,7 +7627,7 @@ func (x *ShardDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDetail.ProtoReflect.Descriptor instead.
 func (*ShardDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ShardDetail) GetStatus() *ShardStatus {
@@ -7259,7 +7676,7 @@ type ShardReplica struct {
 
 func (x *ShardReplica) Reset() {
 	*x = ShardReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7271,7 +7688,7 @@ func (x *ShardReplica) String() string {
 func (*ShardReplica) ProtoMessage() {}
 
 func (x *ShardReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7284,7 +7701,7 @@ func (x *ShardReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
 func (*ShardReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *ShardReplica) GetNode() string {
@@ -7355,7 +7772,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7367,7 +7784,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7380,7 +7797,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{107}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -7488,7 +7905,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7500,7 +7917,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7513,7 +7930,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{108}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -7712,7 +8129,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\n" +
 	"other_node\x18\v \x01(\tR\totherNode\"<\n" +
 	"\x11DrainNodeResponse\x12'\n" +
-	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\xa7\x03\n" +
+	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\xf3\x03\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -7725,10 +8142,11 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\x12\x1f\n" +
 	"\vvector_type\x18\f \x01(\tR\n" +
 	"vectorType\x12R\n" +
-	"\x0fattribute_types\x18\r \x03(\v2).veclog.v1.Collection.AttributeTypesEntryR\x0eattributeTypes\x1aA\n" +
+	"\x0fattribute_types\x18\r \x03(\v2).veclog.v1.Collection.AttributeTypesEntryR\x0eattributeTypes\x12J\n" +
+	"\x13tombstone_retention\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x12tombstoneRetention\x1aA\n" +
 	"\x13AttributeTypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xab\x04\n" +
 	"\x17CreateCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tdimension\x18\x02 \x01(\rR\tdimension\x12\x16\n" +
@@ -7739,12 +8157,20 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x0flog_group_count\x18\x06 \x01(\rH\x01R\rlogGroupCount\x88\x01\x01\x12\x1f\n" +
 	"\vvector_type\x18\f \x01(\tR\n" +
 	"vectorType\x12_\n" +
-	"\x0fattribute_types\x18\r \x03(\v26.veclog.v1.CreateCollectionRequest.AttributeTypesEntryR\x0eattributeTypes\x1aA\n" +
+	"\x0fattribute_types\x18\r \x03(\v26.veclog.v1.CreateCollectionRequest.AttributeTypesEntryR\x0eattributeTypes\x12J\n" +
+	"\x13tombstone_retention\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x12tombstoneRetention\x1aA\n" +
 	"\x13AttributeTypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
 	"\f_shard_countB\x12\n" +
-	"\x10_log_group_count\"\x18\n" +
+	"\x10_log_group_count\"\x98\x01\n" +
+	"\x1cSetTombstoneRetentionRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x127\n" +
+	"\tretention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretention\x12\x1f\n" +
+	"\vexpected_id\x18\x03 \x01(\tR\n" +
+	"expectedId\"\x18\n" +
 	"\x16ListCollectionsRequest\"R\n" +
 	"\x17ListCollectionsResponse\x127\n" +
 	"\vcollections\x18\x01 \x03(\v2\x15.veclog.v1.CollectionR\vcollections\"q\n" +
@@ -8052,7 +8478,47 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\tR\bposition\x12'\n" +
-	"\x0fattributes_json\x18\x04 \x01(\fR\x0eattributesJson\"\xae\x02\n" +
+	"\x0fattributes_json\x18\x04 \x01(\fR\x0eattributesJson\"\x95\x03\n" +
+	"\x0eChangesRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
+	"\x05limit\x18\x03 \x01(\rH\x00R\x05limit\x88\x01\x01\x12-\n" +
+	"\x04wait\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x12\n" +
+	"\x04part\x18\x05 \x01(\rR\x04part\x12\"\n" +
+	"\n" +
+	"part_count\x18\x06 \x01(\rH\x01R\tpartCount\x88\x01\x01\x12\x1c\n" +
+	"\tpositions\x18\a \x03(\tR\tpositions\x12 \n" +
+	"\vconsistency\x18\b \x01(\tR\vconsistency\x12!\n" +
+	"\fomit_vectors\x18\t \x01(\bR\vomitVectors\x12,\n" +
+	"\x12use_stored_vectors\x18\n" +
+	" \x01(\bR\x10useStoredVectors\x12\x1f\n" +
+	"\vexpected_id\x18\x0f \x01(\tR\n" +
+	"expectedIdB\b\n" +
+	"\x06_limitB\r\n" +
+	"\v_part_count\"\xb6\x02\n" +
+	"\x06Change\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06vector\x18\x04 \x03(\x02R\x06vector\x127\n" +
+	"\n" +
+	"attributes\x18\x05 \x01(\v2\x17.google.protobuf.StructR\n" +
+	"attributes\x12>\n" +
+	"\x0eexact_integers\x18\x06 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\x12#\n" +
+	"\rstored_vector\x18\a \x01(\fR\fstoredVector\x12\x14\n" +
+	"\x05shard\x18\b \x01(\rR\x05shard\x12\x1a\n" +
+	"\bposition\x18\t \x01(\x04R\bposition\"\xf4\x01\n" +
+	"\x0fChangesResponse\x12+\n" +
+	"\achanges\x18\x01 \x03(\v2\x11.veclog.v1.ChangeR\achanges\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\tR\n" +
+	"nextCursor\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\tR\bposition\x12 \n" +
+	"\fis_caught_up\x18\x04 \x01(\bR\n" +
+	"isCaughtUp\x12'\n" +
+	"\x0fremaining_count\x18\x05 \x01(\x04R\x0eremainingCount\x12,\n" +
+	"\x12stored_vector_type\x18\x06 \x01(\tR\x10storedVectorType\"\xae\x02\n" +
 	"\fCountRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -8265,13 +8731,14 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\tR\bposition\x129\n" +
 	"\fwrite_ticket\x18\x06 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\x12(\n" +
-	"\x10is_fence_missing\x18\a \x01(\bR\x0eisFenceMissing2\xb6\x19\n" +
+	"\x10is_fence_missing\x18\a \x01(\bR\x0eisFenceMissing2\xd1\x1a\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12F\n" +
 	"\tBeginCall\x12\x1b.veclog.v1.BeginCallRequest\x1a\x1c.veclog.v1.BeginCallResponse\x12X\n" +
 	"\x0fListCollections\x12!.veclog.v1.ListCollectionsRequest\x1a\".veclog.v1.ListCollectionsResponse\x12Q\n" +
 	"\x12DescribeCollection\x12$.veclog.v1.DescribeCollectionRequest\x1a\x15.veclog.v1.Collection\x12U\n" +
-	"\x0eDropCollection\x12 .veclog.v1.DropCollectionRequest\x1a!.veclog.v1.DropCollectionResponse\x128\n" +
+	"\x0eDropCollection\x12 .veclog.v1.DropCollectionRequest\x1a!.veclog.v1.DropCollectionResponse\x12W\n" +
+	"\x15SetTombstoneRetention\x12'.veclog.v1.SetTombstoneRetentionRequest\x1a\x15.veclog.v1.Collection\x128\n" +
 	"\bSetAlias\x12\x1a.veclog.v1.SetAliasRequest\x1a\x10.veclog.v1.Alias\x12L\n" +
 	"\vListAliases\x12\x1d.veclog.v1.ListAliasesRequest\x1a\x1e.veclog.v1.ListAliasesResponse\x12L\n" +
 	"\vDeleteAlias\x12\x1d.veclog.v1.DeleteAliasRequest\x1a\x1e.veclog.v1.DeleteAliasResponse\x12<\n" +
@@ -8285,7 +8752,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vBatchSearch\x12\x1d.veclog.v1.BatchSearchRequest\x1a\x1e.veclog.v1.BatchSearchResponse\x124\n" +
 	"\x03Get\x12\x15.veclog.v1.GetRequest\x1a\x16.veclog.v1.GetResponse\x127\n" +
 	"\x04Scan\x12\x16.veclog.v1.ScanRequest\x1a\x17.veclog.v1.ScanResponse\x12:\n" +
-	"\x05Count\x12\x17.veclog.v1.CountRequest\x1a\x18.veclog.v1.CountResponse\x12N\n" +
+	"\x05Count\x12\x17.veclog.v1.CountRequest\x1a\x18.veclog.v1.CountResponse\x12@\n" +
+	"\aChanges\x12\x19.veclog.v1.ChangesRequest\x1a\x1a.veclog.v1.ChangesResponse\x12N\n" +
 	"\vExportShard\x12\x1d.veclog.v1.ExportShardRequest\x1a\x1e.veclog.v1.ExportShardResponse0\x01\x12:\n" +
 	"\x05Flush\x12\x17.veclog.v1.FlushRequest\x1a\x18.veclog.v1.FlushResponse\x12>\n" +
 	"\vCreateIndex\x12\x1d.veclog.v1.CreateIndexRequest\x1a\x10.veclog.v1.Index\x12B\n" +
@@ -8323,287 +8791,302 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 113)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 117)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
-	(*Snapshot)(nil),                    // 0: veclog.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),       // 1: veclog.v1.CreateSnapshotRequest
-	(*SnapshotSchedule)(nil),            // 2: veclog.v1.SnapshotSchedule
-	(*ListSnapshotsRequest)(nil),        // 3: veclog.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),       // 4: veclog.v1.ListSnapshotsResponse
-	(*DeleteSnapshotRequest)(nil),       // 5: veclog.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),      // 6: veclog.v1.DeleteSnapshotResponse
-	(*SetSnapshotScheduleRequest)(nil),  // 7: veclog.v1.SetSnapshotScheduleRequest
-	(*SetSnapshotScheduleResponse)(nil), // 8: veclog.v1.SetSnapshotScheduleResponse
-	(*RestoreSnapshotRequest)(nil),      // 9: veclog.v1.RestoreSnapshotRequest
-	(*UndropCollectionRequest)(nil),     // 10: veclog.v1.UndropCollectionRequest
-	(*RestoreProgress)(nil),             // 11: veclog.v1.RestoreProgress
-	(*ReadSnapshotObjectRequest)(nil),   // 12: veclog.v1.ReadSnapshotObjectRequest
-	(*ReadSnapshotObjectResponse)(nil),  // 13: veclog.v1.ReadSnapshotObjectResponse
-	(*RecordBackupTargetRequest)(nil),   // 14: veclog.v1.RecordBackupTargetRequest
-	(*RecordBackupTargetResponse)(nil),  // 15: veclog.v1.RecordBackupTargetResponse
-	(*GetRestoreStateRequest)(nil),      // 16: veclog.v1.GetRestoreStateRequest
-	(*RestoreState)(nil),                // 17: veclog.v1.RestoreState
-	(*BeginRestoreRequest)(nil),         // 18: veclog.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),        // 19: veclog.v1.BeginRestoreResponse
-	(*WriteRestoreObjectRequest)(nil),   // 20: veclog.v1.WriteRestoreObjectRequest
-	(*WriteRestoreObjectResponse)(nil),  // 21: veclog.v1.WriteRestoreObjectResponse
-	(*CommitRestoreShardRequest)(nil),   // 22: veclog.v1.CommitRestoreShardRequest
-	(*CommitRestoreShardResponse)(nil),  // 23: veclog.v1.CommitRestoreShardResponse
-	(*CompleteRestoreRequest)(nil),      // 24: veclog.v1.CompleteRestoreRequest
-	(*CompleteRestoreResponse)(nil),     // 25: veclog.v1.CompleteRestoreResponse
-	(*ImportRecord)(nil),                // 26: veclog.v1.ImportRecord
-	(*RecordImportRequest)(nil),         // 27: veclog.v1.RecordImportRequest
-	(*RecordImportResponse)(nil),        // 28: veclog.v1.RecordImportResponse
-	(*DrainNodeRequest)(nil),            // 29: veclog.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),           // 30: veclog.v1.DrainNodeResponse
-	(*Collection)(nil),                  // 31: veclog.v1.Collection
-	(*CreateCollectionRequest)(nil),     // 32: veclog.v1.CreateCollectionRequest
-	(*ListCollectionsRequest)(nil),      // 33: veclog.v1.ListCollectionsRequest
-	(*ListCollectionsResponse)(nil),     // 34: veclog.v1.ListCollectionsResponse
-	(*DescribeCollectionRequest)(nil),   // 35: veclog.v1.DescribeCollectionRequest
-	(*DropCollectionRequest)(nil),       // 36: veclog.v1.DropCollectionRequest
-	(*DropCollectionResponse)(nil),      // 37: veclog.v1.DropCollectionResponse
-	(*BeginCallRequest)(nil),            // 38: veclog.v1.BeginCallRequest
-	(*BeginCallResponse)(nil),           // 39: veclog.v1.BeginCallResponse
-	(*Index)(nil),                       // 40: veclog.v1.Index
-	(*RecallMeasurement)(nil),           // 41: veclog.v1.RecallMeasurement
-	(*CreateIndexRequest)(nil),          // 42: veclog.v1.CreateIndexRequest
-	(*DescribeIndexRequest)(nil),        // 43: veclog.v1.DescribeIndexRequest
-	(*Alias)(nil),                       // 44: veclog.v1.Alias
-	(*SetAliasRequest)(nil),             // 45: veclog.v1.SetAliasRequest
-	(*ListAliasesRequest)(nil),          // 46: veclog.v1.ListAliasesRequest
-	(*ListAliasesResponse)(nil),         // 47: veclog.v1.ListAliasesResponse
-	(*DeleteAliasRequest)(nil),          // 48: veclog.v1.DeleteAliasRequest
-	(*DeleteAliasResponse)(nil),         // 49: veclog.v1.DeleteAliasResponse
-	(*DropIndexRequest)(nil),            // 50: veclog.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),           // 51: veclog.v1.DropIndexResponse
-	(*Row)(nil),                         // 52: veclog.v1.Row
-	(*Producer)(nil),                    // 53: veclog.v1.Producer
-	(*GetWriteTicketRequest)(nil),       // 54: veclog.v1.GetWriteTicketRequest
-	(*GetWriteTicketResponse)(nil),      // 55: veclog.v1.GetWriteTicketResponse
-	(*WriteTicket)(nil),                 // 56: veclog.v1.WriteTicket
-	(*CloseProducerRequest)(nil),        // 57: veclog.v1.CloseProducerRequest
-	(*CloseProducerResponse)(nil),       // 58: veclog.v1.CloseProducerResponse
-	(*InsertRequest)(nil),               // 59: veclog.v1.InsertRequest
-	(*RowUpdate)(nil),                   // 60: veclog.v1.RowUpdate
-	(*UpdateRequest)(nil),               // 61: veclog.v1.UpdateRequest
-	(*DeleteRequest)(nil),               // 62: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),               // 63: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),               // 64: veclog.v1.WriteResponse
-	(*WriteStreamRequest)(nil),          // 65: veclog.v1.WriteStreamRequest
-	(*StreamedWrite)(nil),               // 66: veclog.v1.StreamedWrite
-	(*WriteStreamResponse)(nil),         // 67: veclog.v1.WriteStreamResponse
-	(*StreamedResult)(nil),              // 68: veclog.v1.StreamedResult
-	(*SearchRequest)(nil),               // 69: veclog.v1.SearchRequest
-	(*Hit)(nil),                         // 70: veclog.v1.Hit
-	(*SearchResponse)(nil),              // 71: veclog.v1.SearchResponse
-	(*QueryNodeProfile)(nil),            // 72: veclog.v1.QueryNodeProfile
-	(*BatchSearchRequest)(nil),          // 73: veclog.v1.BatchSearchRequest
-	(*BatchSearchResponse)(nil),         // 74: veclog.v1.BatchSearchResponse
-	(*GetRequest)(nil),                  // 75: veclog.v1.GetRequest
-	(*GetResponse)(nil),                 // 76: veclog.v1.GetResponse
-	(*ScanRequest)(nil),                 // 77: veclog.v1.ScanRequest
-	(*ScanResponse)(nil),                // 78: veclog.v1.ScanResponse
-	(*CountRequest)(nil),                // 79: veclog.v1.CountRequest
-	(*CountResponse)(nil),               // 80: veclog.v1.CountResponse
-	(*Facet)(nil),                       // 81: veclog.v1.Facet
-	(*FacetValue)(nil),                  // 82: veclog.v1.FacetValue
-	(*ExportShardRequest)(nil),          // 83: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),         // 84: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),                // 85: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),               // 86: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),           // 87: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                       // 88: veclog.v1.Shard
-	(*ListShardsResponse)(nil),          // 89: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),              // 90: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),             // 91: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                  // 92: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),            // 93: veclog.v1.GetStatusRequest
-	(*StatusSelection)(nil),             // 94: veclog.v1.StatusSelection
-	(*GetStatusResponse)(nil),           // 95: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                     // 96: veclog.v1.Problem
-	(*NodeStatus)(nil),                  // 97: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),             // 98: veclog.v1.GatewayCounters
-	(*CallCounters)(nil),                // 99: veclog.v1.CallCounters
-	(*ErrorCounter)(nil),                // 100: veclog.v1.ErrorCounter
-	(*LatencyBucket)(nil),               // 101: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),            // 102: veclog.v1.CollectionStatus
-	(*CollectionSummary)(nil),           // 103: veclog.v1.CollectionSummary
-	(*ShardMap)(nil),                    // 104: veclog.v1.ShardMap
-	(*ShardDetail)(nil),                 // 105: veclog.v1.ShardDetail
-	(*ShardReplica)(nil),                // 106: veclog.v1.ShardReplica
-	(*ShardStatus)(nil),                 // 107: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),                 // 108: veclog.v1.ErrorDetail
-	nil,                                 // 109: veclog.v1.ImportRecord.AttributeTypesEntry
-	nil,                                 // 110: veclog.v1.Collection.AttributeTypesEntry
-	nil,                                 // 111: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	nil,                                 // 112: veclog.v1.Index.RecallByKindEntry
-	(*timestamppb.Timestamp)(nil),       // 113: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 114: google.protobuf.Duration
-	(*structpb.Struct)(nil),             // 115: google.protobuf.Struct
-	(*structpb.Value)(nil),              // 116: google.protobuf.Value
+	(*Snapshot)(nil),                     // 0: veclog.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),        // 1: veclog.v1.CreateSnapshotRequest
+	(*SnapshotSchedule)(nil),             // 2: veclog.v1.SnapshotSchedule
+	(*ListSnapshotsRequest)(nil),         // 3: veclog.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),        // 4: veclog.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),        // 5: veclog.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),       // 6: veclog.v1.DeleteSnapshotResponse
+	(*SetSnapshotScheduleRequest)(nil),   // 7: veclog.v1.SetSnapshotScheduleRequest
+	(*SetSnapshotScheduleResponse)(nil),  // 8: veclog.v1.SetSnapshotScheduleResponse
+	(*RestoreSnapshotRequest)(nil),       // 9: veclog.v1.RestoreSnapshotRequest
+	(*UndropCollectionRequest)(nil),      // 10: veclog.v1.UndropCollectionRequest
+	(*RestoreProgress)(nil),              // 11: veclog.v1.RestoreProgress
+	(*ReadSnapshotObjectRequest)(nil),    // 12: veclog.v1.ReadSnapshotObjectRequest
+	(*ReadSnapshotObjectResponse)(nil),   // 13: veclog.v1.ReadSnapshotObjectResponse
+	(*RecordBackupTargetRequest)(nil),    // 14: veclog.v1.RecordBackupTargetRequest
+	(*RecordBackupTargetResponse)(nil),   // 15: veclog.v1.RecordBackupTargetResponse
+	(*GetRestoreStateRequest)(nil),       // 16: veclog.v1.GetRestoreStateRequest
+	(*RestoreState)(nil),                 // 17: veclog.v1.RestoreState
+	(*BeginRestoreRequest)(nil),          // 18: veclog.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),         // 19: veclog.v1.BeginRestoreResponse
+	(*WriteRestoreObjectRequest)(nil),    // 20: veclog.v1.WriteRestoreObjectRequest
+	(*WriteRestoreObjectResponse)(nil),   // 21: veclog.v1.WriteRestoreObjectResponse
+	(*CommitRestoreShardRequest)(nil),    // 22: veclog.v1.CommitRestoreShardRequest
+	(*CommitRestoreShardResponse)(nil),   // 23: veclog.v1.CommitRestoreShardResponse
+	(*CompleteRestoreRequest)(nil),       // 24: veclog.v1.CompleteRestoreRequest
+	(*CompleteRestoreResponse)(nil),      // 25: veclog.v1.CompleteRestoreResponse
+	(*ImportRecord)(nil),                 // 26: veclog.v1.ImportRecord
+	(*RecordImportRequest)(nil),          // 27: veclog.v1.RecordImportRequest
+	(*RecordImportResponse)(nil),         // 28: veclog.v1.RecordImportResponse
+	(*DrainNodeRequest)(nil),             // 29: veclog.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),            // 30: veclog.v1.DrainNodeResponse
+	(*Collection)(nil),                   // 31: veclog.v1.Collection
+	(*CreateCollectionRequest)(nil),      // 32: veclog.v1.CreateCollectionRequest
+	(*SetTombstoneRetentionRequest)(nil), // 33: veclog.v1.SetTombstoneRetentionRequest
+	(*ListCollectionsRequest)(nil),       // 34: veclog.v1.ListCollectionsRequest
+	(*ListCollectionsResponse)(nil),      // 35: veclog.v1.ListCollectionsResponse
+	(*DescribeCollectionRequest)(nil),    // 36: veclog.v1.DescribeCollectionRequest
+	(*DropCollectionRequest)(nil),        // 37: veclog.v1.DropCollectionRequest
+	(*DropCollectionResponse)(nil),       // 38: veclog.v1.DropCollectionResponse
+	(*BeginCallRequest)(nil),             // 39: veclog.v1.BeginCallRequest
+	(*BeginCallResponse)(nil),            // 40: veclog.v1.BeginCallResponse
+	(*Index)(nil),                        // 41: veclog.v1.Index
+	(*RecallMeasurement)(nil),            // 42: veclog.v1.RecallMeasurement
+	(*CreateIndexRequest)(nil),           // 43: veclog.v1.CreateIndexRequest
+	(*DescribeIndexRequest)(nil),         // 44: veclog.v1.DescribeIndexRequest
+	(*Alias)(nil),                        // 45: veclog.v1.Alias
+	(*SetAliasRequest)(nil),              // 46: veclog.v1.SetAliasRequest
+	(*ListAliasesRequest)(nil),           // 47: veclog.v1.ListAliasesRequest
+	(*ListAliasesResponse)(nil),          // 48: veclog.v1.ListAliasesResponse
+	(*DeleteAliasRequest)(nil),           // 49: veclog.v1.DeleteAliasRequest
+	(*DeleteAliasResponse)(nil),          // 50: veclog.v1.DeleteAliasResponse
+	(*DropIndexRequest)(nil),             // 51: veclog.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),            // 52: veclog.v1.DropIndexResponse
+	(*Row)(nil),                          // 53: veclog.v1.Row
+	(*Producer)(nil),                     // 54: veclog.v1.Producer
+	(*GetWriteTicketRequest)(nil),        // 55: veclog.v1.GetWriteTicketRequest
+	(*GetWriteTicketResponse)(nil),       // 56: veclog.v1.GetWriteTicketResponse
+	(*WriteTicket)(nil),                  // 57: veclog.v1.WriteTicket
+	(*CloseProducerRequest)(nil),         // 58: veclog.v1.CloseProducerRequest
+	(*CloseProducerResponse)(nil),        // 59: veclog.v1.CloseProducerResponse
+	(*InsertRequest)(nil),                // 60: veclog.v1.InsertRequest
+	(*RowUpdate)(nil),                    // 61: veclog.v1.RowUpdate
+	(*UpdateRequest)(nil),                // 62: veclog.v1.UpdateRequest
+	(*DeleteRequest)(nil),                // 63: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),                // 64: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),                // 65: veclog.v1.WriteResponse
+	(*WriteStreamRequest)(nil),           // 66: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),                // 67: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),          // 68: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),               // 69: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),                // 70: veclog.v1.SearchRequest
+	(*Hit)(nil),                          // 71: veclog.v1.Hit
+	(*SearchResponse)(nil),               // 72: veclog.v1.SearchResponse
+	(*QueryNodeProfile)(nil),             // 73: veclog.v1.QueryNodeProfile
+	(*BatchSearchRequest)(nil),           // 74: veclog.v1.BatchSearchRequest
+	(*BatchSearchResponse)(nil),          // 75: veclog.v1.BatchSearchResponse
+	(*GetRequest)(nil),                   // 76: veclog.v1.GetRequest
+	(*GetResponse)(nil),                  // 77: veclog.v1.GetResponse
+	(*ScanRequest)(nil),                  // 78: veclog.v1.ScanRequest
+	(*ScanResponse)(nil),                 // 79: veclog.v1.ScanResponse
+	(*ChangesRequest)(nil),               // 80: veclog.v1.ChangesRequest
+	(*Change)(nil),                       // 81: veclog.v1.Change
+	(*ChangesResponse)(nil),              // 82: veclog.v1.ChangesResponse
+	(*CountRequest)(nil),                 // 83: veclog.v1.CountRequest
+	(*CountResponse)(nil),                // 84: veclog.v1.CountResponse
+	(*Facet)(nil),                        // 85: veclog.v1.Facet
+	(*FacetValue)(nil),                   // 86: veclog.v1.FacetValue
+	(*ExportShardRequest)(nil),           // 87: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),          // 88: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),                 // 89: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),                // 90: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),            // 91: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                        // 92: veclog.v1.Shard
+	(*ListShardsResponse)(nil),           // 93: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),               // 94: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),              // 95: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                   // 96: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),             // 97: veclog.v1.GetStatusRequest
+	(*StatusSelection)(nil),              // 98: veclog.v1.StatusSelection
+	(*GetStatusResponse)(nil),            // 99: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                      // 100: veclog.v1.Problem
+	(*NodeStatus)(nil),                   // 101: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),              // 102: veclog.v1.GatewayCounters
+	(*CallCounters)(nil),                 // 103: veclog.v1.CallCounters
+	(*ErrorCounter)(nil),                 // 104: veclog.v1.ErrorCounter
+	(*LatencyBucket)(nil),                // 105: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),             // 106: veclog.v1.CollectionStatus
+	(*CollectionSummary)(nil),            // 107: veclog.v1.CollectionSummary
+	(*ShardMap)(nil),                     // 108: veclog.v1.ShardMap
+	(*ShardDetail)(nil),                  // 109: veclog.v1.ShardDetail
+	(*ShardReplica)(nil),                 // 110: veclog.v1.ShardReplica
+	(*ShardStatus)(nil),                  // 111: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),                  // 112: veclog.v1.ErrorDetail
+	nil,                                  // 113: veclog.v1.ImportRecord.AttributeTypesEntry
+	nil,                                  // 114: veclog.v1.Collection.AttributeTypesEntry
+	nil,                                  // 115: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	nil,                                  // 116: veclog.v1.Index.RecallByKindEntry
+	(*timestamppb.Timestamp)(nil),        // 117: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),          // 118: google.protobuf.Duration
+	(*structpb.Struct)(nil),              // 119: google.protobuf.Struct
+	(*structpb.Value)(nil),               // 120: google.protobuf.Value
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	113, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	113, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	114, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	114, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	114, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	117, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	117, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	118, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	118, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	118, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
 	0,   // 5: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
 	2,   // 6: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
 	2,   // 7: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
 	31,  // 8: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	109, // 9: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
+	113, // 9: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
 	26,  // 10: veclog.v1.RecordImportRequest.record:type_name -> veclog.v1.ImportRecord
 	26,  // 11: veclog.v1.RecordImportResponse.records:type_name -> veclog.v1.ImportRecord
-	114, // 12: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	110, // 13: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
-	114, // 14: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	111, // 15: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	31,  // 16: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	112, // 17: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
-	44,  // 18: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	115, // 19: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	115, // 20: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
-	56,  // 21: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
-	52,  // 22: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	53,  // 23: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	56,  // 24: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	115, // 25: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	115, // 26: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
-	60,  // 27: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
-	53,  // 28: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
-	56,  // 29: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	53,  // 30: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	56,  // 31: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	63,  // 32: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	66,  // 33: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	68,  // 34: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	64,  // 35: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	108, // 36: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	115, // 37: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	115, // 38: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	70,  // 39: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	72,  // 40: veclog.v1.SearchResponse.profile:type_name -> veclog.v1.QueryNodeProfile
-	69,  // 41: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
-	71,  // 42: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
-	52,  // 43: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	52,  // 44: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
-	81,  // 45: veclog.v1.CountResponse.facets:type_name -> veclog.v1.Facet
-	82,  // 46: veclog.v1.Facet.values:type_name -> veclog.v1.FacetValue
-	116, // 47: veclog.v1.FacetValue.value:type_name -> google.protobuf.Value
-	52,  // 48: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	88,  // 49: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	107, // 50: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	92,  // 51: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	94,  // 52: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
-	97,  // 53: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	102, // 54: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	96,  // 55: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	98,  // 56: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	101, // 57: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	101, // 58: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	99,  // 59: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
-	100, // 60: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
-	31,  // 61: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	107, // 62: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	103, // 63: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
-	40,  // 64: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
-	104, // 65: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
-	105, // 66: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
-	107, // 67: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
-	106, // 68: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
-	56,  // 69: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
-	41,  // 70: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
-	32,  // 71: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	38,  // 72: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
-	33,  // 73: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	35,  // 74: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	36,  // 75: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	45,  // 76: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	46,  // 77: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	48,  // 78: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	59,  // 79: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	61,  // 80: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	62,  // 81: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	65,  // 82: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	54,  // 83: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
-	57,  // 84: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	69,  // 85: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	73,  // 86: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
-	75,  // 87: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	77,  // 88: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	79,  // 89: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	83,  // 90: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	85,  // 91: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	42,  // 92: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	43,  // 93: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	50,  // 94: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	87,  // 95: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	90,  // 96: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	93,  // 97: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	29,  // 98: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,   // 99: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	3,   // 100: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	5,   // 101: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	7,   // 102: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	9,   // 103: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	10,  // 104: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	12,  // 105: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	14,  // 106: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
-	16,  // 107: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	18,  // 108: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	20,  // 109: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	22,  // 110: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	24,  // 111: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	27,  // 112: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
-	31,  // 113: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	39,  // 114: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
-	34,  // 115: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	31,  // 116: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	37,  // 117: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	44,  // 118: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	47,  // 119: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	49,  // 120: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	64,  // 121: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	64,  // 122: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	64,  // 123: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	67,  // 124: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	55,  // 125: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
-	58,  // 126: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	71,  // 127: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	74,  // 128: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
-	76,  // 129: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	78,  // 130: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	80,  // 131: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	84,  // 132: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	86,  // 133: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	40,  // 134: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	40,  // 135: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	51,  // 136: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	89,  // 137: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	91,  // 138: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	95,  // 139: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	30,  // 140: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,   // 141: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	4,   // 142: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	6,   // 143: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	8,   // 144: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	11,  // 145: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	11,  // 146: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	13,  // 147: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	15,  // 148: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
-	17,  // 149: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	19,  // 150: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	21,  // 151: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	23,  // 152: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	25,  // 153: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	28,  // 154: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
-	113, // [113:155] is the sub-list for method output_type
-	71,  // [71:113] is the sub-list for method input_type
-	71,  // [71:71] is the sub-list for extension type_name
-	71,  // [71:71] is the sub-list for extension extendee
-	0,   // [0:71] is the sub-list for field type_name
+	118, // 12: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	114, // 13: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
+	118, // 14: veclog.v1.Collection.tombstone_retention:type_name -> google.protobuf.Duration
+	118, // 15: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	115, // 16: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	118, // 17: veclog.v1.CreateCollectionRequest.tombstone_retention:type_name -> google.protobuf.Duration
+	118, // 18: veclog.v1.SetTombstoneRetentionRequest.retention:type_name -> google.protobuf.Duration
+	31,  // 19: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
+	116, // 20: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
+	45,  // 21: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
+	119, // 22: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	119, // 23: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	57,  // 24: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
+	53,  // 25: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	54,  // 26: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	57,  // 27: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	119, // 28: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	119, // 29: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	61,  // 30: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
+	54,  // 31: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
+	57,  // 32: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	54,  // 33: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	57,  // 34: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	64,  // 35: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	67,  // 36: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	69,  // 37: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	65,  // 38: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	112, // 39: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	119, // 40: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	119, // 41: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	71,  // 42: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	73,  // 43: veclog.v1.SearchResponse.profile:type_name -> veclog.v1.QueryNodeProfile
+	70,  // 44: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
+	72,  // 45: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
+	53,  // 46: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	53,  // 47: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
+	118, // 48: veclog.v1.ChangesRequest.wait:type_name -> google.protobuf.Duration
+	119, // 49: veclog.v1.Change.attributes:type_name -> google.protobuf.Struct
+	119, // 50: veclog.v1.Change.exact_integers:type_name -> google.protobuf.Struct
+	81,  // 51: veclog.v1.ChangesResponse.changes:type_name -> veclog.v1.Change
+	85,  // 52: veclog.v1.CountResponse.facets:type_name -> veclog.v1.Facet
+	86,  // 53: veclog.v1.Facet.values:type_name -> veclog.v1.FacetValue
+	120, // 54: veclog.v1.FacetValue.value:type_name -> google.protobuf.Value
+	53,  // 55: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	92,  // 56: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	111, // 57: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	96,  // 58: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	98,  // 59: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	101, // 60: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	106, // 61: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	100, // 62: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	102, // 63: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	105, // 64: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	105, // 65: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	103, // 66: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	104, // 67: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	31,  // 68: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	111, // 69: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	107, // 70: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	41,  // 71: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
+	108, // 72: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	109, // 73: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	111, // 74: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	110, // 75: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	57,  // 76: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
+	42,  // 77: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
+	32,  // 78: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	39,  // 79: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
+	34,  // 80: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	36,  // 81: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	37,  // 82: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	33,  // 83: veclog.v1.Veclog.SetTombstoneRetention:input_type -> veclog.v1.SetTombstoneRetentionRequest
+	46,  // 84: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	47,  // 85: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	49,  // 86: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	60,  // 87: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	62,  // 88: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	63,  // 89: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	66,  // 90: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	55,  // 91: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
+	58,  // 92: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	70,  // 93: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	74,  // 94: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
+	76,  // 95: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	78,  // 96: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	83,  // 97: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	80,  // 98: veclog.v1.Veclog.Changes:input_type -> veclog.v1.ChangesRequest
+	87,  // 99: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	89,  // 100: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	43,  // 101: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	44,  // 102: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	51,  // 103: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	91,  // 104: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	94,  // 105: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	97,  // 106: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	29,  // 107: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,   // 108: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	3,   // 109: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	5,   // 110: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	7,   // 111: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	9,   // 112: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	10,  // 113: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	12,  // 114: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	14,  // 115: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
+	16,  // 116: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	18,  // 117: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	20,  // 118: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	22,  // 119: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	24,  // 120: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	27,  // 121: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
+	31,  // 122: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	40,  // 123: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
+	35,  // 124: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	31,  // 125: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	38,  // 126: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	31,  // 127: veclog.v1.Veclog.SetTombstoneRetention:output_type -> veclog.v1.Collection
+	45,  // 128: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	48,  // 129: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	50,  // 130: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	65,  // 131: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	65,  // 132: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	65,  // 133: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	68,  // 134: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	56,  // 135: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
+	59,  // 136: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	72,  // 137: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	75,  // 138: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
+	77,  // 139: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	79,  // 140: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	84,  // 141: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	82,  // 142: veclog.v1.Veclog.Changes:output_type -> veclog.v1.ChangesResponse
+	88,  // 143: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	90,  // 144: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	41,  // 145: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	41,  // 146: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	52,  // 147: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	93,  // 148: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	95,  // 149: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	99,  // 150: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	30,  // 151: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,   // 152: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	4,   // 153: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	6,   // 154: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	8,   // 155: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	11,  // 156: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	11,  // 157: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	13,  // 158: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	15,  // 159: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
+	17,  // 160: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	19,  // 161: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	21,  // 162: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	23,  // 163: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	25,  // 164: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	28,  // 165: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
+	122, // [122:166] is the sub-list for method output_type
+	78,  // [78:122] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -8612,20 +9095,21 @@ func file_api_veclogv1_veclog_proto_init() {
 		return
 	}
 	file_api_veclogv1_veclog_proto_msgTypes[32].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[42].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[69].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[43].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[70].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[77].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[79].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[94].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[106].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[71].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[78].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[80].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[83].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[98].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[110].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   113,
+			NumMessages:   117,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,48 +19,50 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Veclog_CreateCollection_FullMethodName    = "/veclog.v1.Veclog/CreateCollection"
-	Veclog_BeginCall_FullMethodName           = "/veclog.v1.Veclog/BeginCall"
-	Veclog_ListCollections_FullMethodName     = "/veclog.v1.Veclog/ListCollections"
-	Veclog_DescribeCollection_FullMethodName  = "/veclog.v1.Veclog/DescribeCollection"
-	Veclog_DropCollection_FullMethodName      = "/veclog.v1.Veclog/DropCollection"
-	Veclog_SetAlias_FullMethodName            = "/veclog.v1.Veclog/SetAlias"
-	Veclog_ListAliases_FullMethodName         = "/veclog.v1.Veclog/ListAliases"
-	Veclog_DeleteAlias_FullMethodName         = "/veclog.v1.Veclog/DeleteAlias"
-	Veclog_Insert_FullMethodName              = "/veclog.v1.Veclog/Insert"
-	Veclog_Update_FullMethodName              = "/veclog.v1.Veclog/Update"
-	Veclog_Delete_FullMethodName              = "/veclog.v1.Veclog/Delete"
-	Veclog_WriteStream_FullMethodName         = "/veclog.v1.Veclog/WriteStream"
-	Veclog_GetWriteTicket_FullMethodName      = "/veclog.v1.Veclog/GetWriteTicket"
-	Veclog_CloseProducer_FullMethodName       = "/veclog.v1.Veclog/CloseProducer"
-	Veclog_Search_FullMethodName              = "/veclog.v1.Veclog/Search"
-	Veclog_BatchSearch_FullMethodName         = "/veclog.v1.Veclog/BatchSearch"
-	Veclog_Get_FullMethodName                 = "/veclog.v1.Veclog/Get"
-	Veclog_Scan_FullMethodName                = "/veclog.v1.Veclog/Scan"
-	Veclog_Count_FullMethodName               = "/veclog.v1.Veclog/Count"
-	Veclog_ExportShard_FullMethodName         = "/veclog.v1.Veclog/ExportShard"
-	Veclog_Flush_FullMethodName               = "/veclog.v1.Veclog/Flush"
-	Veclog_CreateIndex_FullMethodName         = "/veclog.v1.Veclog/CreateIndex"
-	Veclog_DescribeIndex_FullMethodName       = "/veclog.v1.Veclog/DescribeIndex"
-	Veclog_DropIndex_FullMethodName           = "/veclog.v1.Veclog/DropIndex"
-	Veclog_ListShards_FullMethodName          = "/veclog.v1.Veclog/ListShards"
-	Veclog_Explain_FullMethodName             = "/veclog.v1.Veclog/Explain"
-	Veclog_GetStatus_FullMethodName           = "/veclog.v1.Veclog/GetStatus"
-	Veclog_DrainNode_FullMethodName           = "/veclog.v1.Veclog/DrainNode"
-	Veclog_CreateSnapshot_FullMethodName      = "/veclog.v1.Veclog/CreateSnapshot"
-	Veclog_ListSnapshots_FullMethodName       = "/veclog.v1.Veclog/ListSnapshots"
-	Veclog_DeleteSnapshot_FullMethodName      = "/veclog.v1.Veclog/DeleteSnapshot"
-	Veclog_SetSnapshotSchedule_FullMethodName = "/veclog.v1.Veclog/SetSnapshotSchedule"
-	Veclog_RestoreSnapshot_FullMethodName     = "/veclog.v1.Veclog/RestoreSnapshot"
-	Veclog_UndropCollection_FullMethodName    = "/veclog.v1.Veclog/UndropCollection"
-	Veclog_ReadSnapshotObject_FullMethodName  = "/veclog.v1.Veclog/ReadSnapshotObject"
-	Veclog_RecordBackupTarget_FullMethodName  = "/veclog.v1.Veclog/RecordBackupTarget"
-	Veclog_GetRestoreState_FullMethodName     = "/veclog.v1.Veclog/GetRestoreState"
-	Veclog_BeginRestore_FullMethodName        = "/veclog.v1.Veclog/BeginRestore"
-	Veclog_WriteRestoreObject_FullMethodName  = "/veclog.v1.Veclog/WriteRestoreObject"
-	Veclog_CommitRestoreShard_FullMethodName  = "/veclog.v1.Veclog/CommitRestoreShard"
-	Veclog_CompleteRestore_FullMethodName     = "/veclog.v1.Veclog/CompleteRestore"
-	Veclog_RecordImport_FullMethodName        = "/veclog.v1.Veclog/RecordImport"
+	Veclog_CreateCollection_FullMethodName      = "/veclog.v1.Veclog/CreateCollection"
+	Veclog_BeginCall_FullMethodName             = "/veclog.v1.Veclog/BeginCall"
+	Veclog_ListCollections_FullMethodName       = "/veclog.v1.Veclog/ListCollections"
+	Veclog_DescribeCollection_FullMethodName    = "/veclog.v1.Veclog/DescribeCollection"
+	Veclog_DropCollection_FullMethodName        = "/veclog.v1.Veclog/DropCollection"
+	Veclog_SetTombstoneRetention_FullMethodName = "/veclog.v1.Veclog/SetTombstoneRetention"
+	Veclog_SetAlias_FullMethodName              = "/veclog.v1.Veclog/SetAlias"
+	Veclog_ListAliases_FullMethodName           = "/veclog.v1.Veclog/ListAliases"
+	Veclog_DeleteAlias_FullMethodName           = "/veclog.v1.Veclog/DeleteAlias"
+	Veclog_Insert_FullMethodName                = "/veclog.v1.Veclog/Insert"
+	Veclog_Update_FullMethodName                = "/veclog.v1.Veclog/Update"
+	Veclog_Delete_FullMethodName                = "/veclog.v1.Veclog/Delete"
+	Veclog_WriteStream_FullMethodName           = "/veclog.v1.Veclog/WriteStream"
+	Veclog_GetWriteTicket_FullMethodName        = "/veclog.v1.Veclog/GetWriteTicket"
+	Veclog_CloseProducer_FullMethodName         = "/veclog.v1.Veclog/CloseProducer"
+	Veclog_Search_FullMethodName                = "/veclog.v1.Veclog/Search"
+	Veclog_BatchSearch_FullMethodName           = "/veclog.v1.Veclog/BatchSearch"
+	Veclog_Get_FullMethodName                   = "/veclog.v1.Veclog/Get"
+	Veclog_Scan_FullMethodName                  = "/veclog.v1.Veclog/Scan"
+	Veclog_Count_FullMethodName                 = "/veclog.v1.Veclog/Count"
+	Veclog_Changes_FullMethodName               = "/veclog.v1.Veclog/Changes"
+	Veclog_ExportShard_FullMethodName           = "/veclog.v1.Veclog/ExportShard"
+	Veclog_Flush_FullMethodName                 = "/veclog.v1.Veclog/Flush"
+	Veclog_CreateIndex_FullMethodName           = "/veclog.v1.Veclog/CreateIndex"
+	Veclog_DescribeIndex_FullMethodName         = "/veclog.v1.Veclog/DescribeIndex"
+	Veclog_DropIndex_FullMethodName             = "/veclog.v1.Veclog/DropIndex"
+	Veclog_ListShards_FullMethodName            = "/veclog.v1.Veclog/ListShards"
+	Veclog_Explain_FullMethodName               = "/veclog.v1.Veclog/Explain"
+	Veclog_GetStatus_FullMethodName             = "/veclog.v1.Veclog/GetStatus"
+	Veclog_DrainNode_FullMethodName             = "/veclog.v1.Veclog/DrainNode"
+	Veclog_CreateSnapshot_FullMethodName        = "/veclog.v1.Veclog/CreateSnapshot"
+	Veclog_ListSnapshots_FullMethodName         = "/veclog.v1.Veclog/ListSnapshots"
+	Veclog_DeleteSnapshot_FullMethodName        = "/veclog.v1.Veclog/DeleteSnapshot"
+	Veclog_SetSnapshotSchedule_FullMethodName   = "/veclog.v1.Veclog/SetSnapshotSchedule"
+	Veclog_RestoreSnapshot_FullMethodName       = "/veclog.v1.Veclog/RestoreSnapshot"
+	Veclog_UndropCollection_FullMethodName      = "/veclog.v1.Veclog/UndropCollection"
+	Veclog_ReadSnapshotObject_FullMethodName    = "/veclog.v1.Veclog/ReadSnapshotObject"
+	Veclog_RecordBackupTarget_FullMethodName    = "/veclog.v1.Veclog/RecordBackupTarget"
+	Veclog_GetRestoreState_FullMethodName       = "/veclog.v1.Veclog/GetRestoreState"
+	Veclog_BeginRestore_FullMethodName          = "/veclog.v1.Veclog/BeginRestore"
+	Veclog_WriteRestoreObject_FullMethodName    = "/veclog.v1.Veclog/WriteRestoreObject"
+	Veclog_CommitRestoreShard_FullMethodName    = "/veclog.v1.Veclog/CommitRestoreShard"
+	Veclog_CompleteRestore_FullMethodName       = "/veclog.v1.Veclog/CompleteRestore"
+	Veclog_RecordImport_FullMethodName          = "/veclog.v1.Veclog/RecordImport"
 )
 
 // VeclogClient is the client API for Veclog service.
@@ -81,6 +83,8 @@ type VeclogClient interface {
 	// Removes a collection and frees its name: at once, or after its last seal if a gateway is unreachable.
 	// Unless purge is set, UndropCollection can bring it back for 24 hours.
 	DropCollection(ctx context.Context, in *DropCollectionRequest, opts ...grpc.CallOption) (*DropCollectionResponse, error)
+	// Sets for how long a collection keeps the key and version of a delete, and returns the collection.
+	SetTombstoneRetention(ctx context.Context, in *SetTombstoneRetentionRequest, opts ...grpc.CallOption) (*Collection, error)
 	// Creates an alias, or switches it to another collection.
 	SetAlias(ctx context.Context, in *SetAliasRequest, opts ...grpc.CallOption) (*Alias, error)
 	// Lists the aliases in name order.
@@ -112,6 +116,9 @@ type VeclogClient interface {
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// Returns the number of live keys, or of those that match a filter.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// Returns the next page of the change feed of a collection with a tombstone_retention. It fails with OUT_OF_RANGE,
+	// or HTTP status 410, if the cursor may have missed a delete or belongs to another collection.
+	Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (*ChangesResponse, error)
 	// Streams the live rows of one consistent view of a shard. It is available over gRPC only.
 	ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error)
 	// Returns once every write acknowledged before the call is in object storage.
@@ -205,6 +212,16 @@ func (c *veclogClient) DropCollection(ctx context.Context, in *DropCollectionReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DropCollectionResponse)
 	err := c.cc.Invoke(ctx, Veclog_DropCollection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) SetTombstoneRetention(ctx context.Context, in *SetTombstoneRetentionRequest, opts ...grpc.CallOption) (*Collection, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Collection)
+	err := c.cc.Invoke(ctx, Veclog_SetTombstoneRetention_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -348,6 +365,16 @@ func (c *veclogClient) Count(ctx context.Context, in *CountRequest, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CountResponse)
 	err := c.cc.Invoke(ctx, Veclog_Count_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (*ChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangesResponse)
+	err := c.cc.Invoke(ctx, Veclog_Changes_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -614,6 +641,8 @@ type VeclogServer interface {
 	// Removes a collection and frees its name: at once, or after its last seal if a gateway is unreachable.
 	// Unless purge is set, UndropCollection can bring it back for 24 hours.
 	DropCollection(context.Context, *DropCollectionRequest) (*DropCollectionResponse, error)
+	// Sets for how long a collection keeps the key and version of a delete, and returns the collection.
+	SetTombstoneRetention(context.Context, *SetTombstoneRetentionRequest) (*Collection, error)
 	// Creates an alias, or switches it to another collection.
 	SetAlias(context.Context, *SetAliasRequest) (*Alias, error)
 	// Lists the aliases in name order.
@@ -645,6 +674,9 @@ type VeclogServer interface {
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// Returns the number of live keys, or of those that match a filter.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// Returns the next page of the change feed of a collection with a tombstone_retention. It fails with OUT_OF_RANGE,
+	// or HTTP status 410, if the cursor may have missed a delete or belongs to another collection.
+	Changes(context.Context, *ChangesRequest) (*ChangesResponse, error)
 	// Streams the live rows of one consistent view of a shard. It is available over gRPC only.
 	ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error
 	// Returns once every write acknowledged before the call is in object storage.
@@ -709,6 +741,9 @@ func (UnimplementedVeclogServer) DescribeCollection(context.Context, *DescribeCo
 func (UnimplementedVeclogServer) DropCollection(context.Context, *DropCollectionRequest) (*DropCollectionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropCollection not implemented")
 }
+func (UnimplementedVeclogServer) SetTombstoneRetention(context.Context, *SetTombstoneRetentionRequest) (*Collection, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetTombstoneRetention not implemented")
+}
 func (UnimplementedVeclogServer) SetAlias(context.Context, *SetAliasRequest) (*Alias, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetAlias not implemented")
 }
@@ -750,6 +785,9 @@ func (UnimplementedVeclogServer) Scan(context.Context, *ScanRequest) (*ScanRespo
 }
 func (UnimplementedVeclogServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedVeclogServer) Changes(context.Context, *ChangesRequest) (*ChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Changes not implemented")
 }
 func (UnimplementedVeclogServer) ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error {
 	return status.Error(codes.Unimplemented, "method ExportShard not implemented")
@@ -927,6 +965,24 @@ func _Veclog_DropCollection_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(VeclogServer).DropCollection(ctx, req.(*DropCollectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_SetTombstoneRetention_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetTombstoneRetentionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).SetTombstoneRetention(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_SetTombstoneRetention_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).SetTombstoneRetention(ctx, req.(*SetTombstoneRetentionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1168,6 +1224,24 @@ func _Veclog_Count_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(VeclogServer).Count(ctx, req.(*CountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_Changes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).Changes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_Changes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).Changes(ctx, req.(*ChangesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1596,6 +1670,10 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Veclog_DropCollection_Handler,
 		},
 		{
+			MethodName: "SetTombstoneRetention",
+			Handler:    _Veclog_SetTombstoneRetention_Handler,
+		},
+		{
 			MethodName: "SetAlias",
 			Handler:    _Veclog_SetAlias_Handler,
 		},
@@ -1646,6 +1724,10 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _Veclog_Count_Handler,
+		},
+		{
+			MethodName: "Changes",
+			Handler:    _Veclog_Changes_Handler,
 		},
 		{
 			MethodName: "Flush",

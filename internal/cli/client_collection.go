@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +23,10 @@ func newCollectionCommand() *cobra.Command {
 		newCreateCollectionCommand(),
 		bindClientAction(&cobra.Command{Use: "list", Short: "List the collections", Args: requireArguments}, listCollections),
 		bindClientAction(&cobra.Command{Use: "describe NAME", Short: "Print the schema of a collection", Args: requireArguments}, describeCollection),
+		bindClientAction(&cobra.Command{
+			Use: "tombstone-retention NAME DURATION", Short: "Set for how long the key and version of a delete are kept; 0 keeps none", Args: requireArguments,
+			Example: "  veclog collection tombstone-retention photos 168h",
+		}, setTombstoneRetention),
 		newDropCollectionCommand(),
 		newUndropCollectionCommand(),
 	)
@@ -41,6 +46,8 @@ func newCreateCollectionCommand() *cobra.Command {
 	flags.IntVar(&schema.ShardCount, "shard-count", 0, "number of shards, 1 to 4096 (default 256)")
 	flags.DurationVar(&schema.SealInterval, "seal-interval", 0, "maximum age of a row before its upload to object storage begins (default 10s)")
 	flags.IntVar(&schema.LogGroupCount, "log-group-count", 0, "number of Raft groups that replicate the shard logs (default: chosen by the server)")
+	flags.DurationVar(&schema.TombstoneRetention, "tombstone-retention", 0,
+		"time for which the key and version of a delete are kept, which versions and the change feed require (default: none)")
 	flags.StringToStringVar(&schema.AttributeTypes, "attribute-types", nil,
 		"declare all attributes as comma-separated `name=type`: string, number, integer, boolean, timestamp, object or list<type> (default: any attributes)")
 	command.MarkFlagsOneRequired("dimension")
@@ -61,6 +68,18 @@ func newCreateCollectionCommand() *cobra.Command {
 	})
 }
 
+func setTombstoneRetention(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+	retention, err := time.ParseDuration(arguments[1])
+	if err != nil {
+		return fmt.Errorf("DURATION is %q, expected a duration such as 168h", arguments[1])
+	}
+	collection, err := c.SetTombstoneRetention(ctx, arguments[0], retention)
+	if err != nil {
+		return err
+	}
+	return output.printResult(getCollectionFields(collection), buildCollectionDetails(collection)...)
+}
+
 func listCollections(ctx context.Context, c *client.Client, output *printer, _ []string) error {
 	collections, err := c.ListCollections(ctx)
 	if err != nil {
@@ -78,24 +97,35 @@ func describeCollection(ctx context.Context, c *client.Client, output *printer, 
 	if err != nil {
 		return err
 	}
+	return output.printResult(getCollectionFields(collection), buildCollectionDetails(collection)...)
+}
+
+func buildCollectionDetails(collection client.Collection) [][]any {
 	table := buildCollectionTable(collection)
+	if collection.TombstoneRetention != 0 {
+		table[0], table[1] = append(table[0], "TOMBSTONE RETENTION"), append(table[1], collection.TombstoneRetention)
+	}
 	if len(collection.AttributeTypes) > 0 {
 		table = append(table, nil, []any{"ATTRIBUTE", "TYPE"})
 	}
 	for _, name := range slices.Sorted(maps.Keys(collection.AttributeTypes)) {
 		table = append(table, []any{name, collection.AttributeTypes[name]})
 	}
-	return output.printResult(getCollectionFields(collection), table...)
+	return table
 }
 
 // getCollectionFields returns the JSON form of a collection in the HTTP API.
 func getCollectionFields(collection client.Collection) map[string]any {
 	attributeTypes := map[string]string{}
 	maps.Copy(attributeTypes, collection.AttributeTypes)
+	var tombstoneRetention any
+	if collection.TombstoneRetention != 0 {
+		tombstoneRetention = formatJSONDuration(collection.TombstoneRetention)
+	}
 	return map[string]any{
 		"name": collection.Name, "dimension": collection.Dimension, "metric": collection.Metric, "shard_count": collection.ShardCount,
 		"seal_interval": formatJSONDuration(collection.SealInterval), "log_group_count": collection.LogGroupCount, "id": collection.ID,
-		"vector_type": collection.VectorType, "attribute_types": attributeTypes,
+		"vector_type": collection.VectorType, "attribute_types": attributeTypes, "tombstone_retention": tombstoneRetention,
 	}
 }
 

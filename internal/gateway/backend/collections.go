@@ -235,7 +235,7 @@ func (c *CollectionCache) IsNameDropped(target *Collection) bool {
 
 // DescribeSchema returns the public form of schema.
 func DescribeSchema(schema *metapb.Collection) *veclogv1.Collection {
-	return &veclogv1.Collection{
+	described := &veclogv1.Collection{
 		Name:           schema.Name,
 		Dimension:      schema.Dimension,
 		VectorType:     vectortype.Type(schema.VectorType).String(),
@@ -246,6 +246,10 @@ func DescribeSchema(schema *metapb.Collection) *veclogv1.Collection {
 		LogGroupCount:  schema.LogGroupCount,
 		AttributeTypes: getAttributeTypes(schema),
 	}
+	if schema.TombstoneRetentionNs != 0 {
+		described.TombstoneRetention = durationpb.New(time.Duration(schema.TombstoneRetentionNs))
+	}
+	return described
 }
 
 func getAttributeTypes(schema *metapb.Collection) map[string]string {

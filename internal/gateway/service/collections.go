@@ -82,6 +82,9 @@ func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection,
 	case sealInterval < minSealInterval || sealInterval > maxSealInterval:
 		return nil, apierror.NewInvalid("seal_interval: value is %v, expected %v to %v", sealInterval, minSealInterval, maxSealInterval)
 	}
+	if err := validateTombstoneRetention("tombstone_retention", request.TombstoneRetention); err != nil {
+		return nil, err
+	}
 	declarations, err := buildDeclarations(request.AttributeTypes)
 	if err != nil {
 		return nil, err
@@ -89,6 +92,7 @@ func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection,
 	return &metapb.Collection{
 		Name: strings.Clone(request.Name), Dimension: request.Dimension, Metric: metric, VectorType: metapb.VectorType(vectorType),
 		ShardCount: shardCount, SealIntervalNs: int64(sealInterval), LogGroupCount: logGroupCount, AttributeDeclarations: declarations,
+		TombstoneRetentionNs: int64(request.TombstoneRetention.AsDuration()),
 	}, nil
 }
 
@@ -118,7 +122,7 @@ func (a *administrator) createCollection(ctx context.Context, request *veclogv1.
 		cause := apierror.Convert(err)
 		return nil, apierror.New(cause.Code, "collection %q was created but is not usable: %v", schema.Name, cause)
 	}
-	return backend.DescribeSchema(schema), nil
+	return backend.DescribeSchema(a.Catalog.GetState().ApplyTombstoneRetention(schema)), nil
 }
 
 // storeSchema runs for one create at a time, because concurrent transactions would only make each other repeat.
@@ -141,6 +145,9 @@ func admitCollection(state *metastore.CatalogState, schema *metapb.Collection) e
 	if vectortype.Type(schema.VectorType) == vectortype.Int8 && state.FeatureVersion < feature.Version5 {
 		return apierror.New(codes.FailedPrecondition, "vector_type: int8 requires feature version %d, but the cluster has %d; complete the upgrade first",
 			feature.Version5, state.FeatureVersion)
+	}
+	if schema.TombstoneRetentionNs != 0 && state.FeatureVersion < feature.Version5 {
+		return newRetentionUnsupportedError(state)
 	}
 	if schema.LogGroupCount == 0 {
 		schema.LogGroupCount = chooseLogGroupCount(schema, state)
@@ -167,7 +174,7 @@ func (a *administrator) listCollections(ctx context.Context, _ *veclogv1.ListCol
 	schemas, response := state.CollectionsByName, &veclogv1.ListCollectionsResponse{}
 	for _, name := range slices.Sorted(maps.Keys(schemas)) {
 		if security.GetGrant(ctx).CoversName(name) {
-			response.Collections = append(response.Collections, backend.DescribeSchema(schemas[name]))
+			response.Collections = append(response.Collections, backend.DescribeSchema(state.ApplyTombstoneRetention(schemas[name])))
 		}
 	}
 	return response, nil
@@ -179,7 +186,7 @@ func (a *administrator) describeCollection(ctx context.Context, request *veclogv
 		if err != nil {
 			return nil, err
 		}
-		return backend.DescribeSchema(target.Schema), nil
+		return backend.DescribeSchema(a.Catalog.GetState().ApplyTombstoneRetention(target.Schema)), nil
 	}
 	if request.ExpectedId != "" {
 		return nil, apierror.NewInvalid("expected_id: value is %.64q, which requires allow_stale", request.ExpectedId)
@@ -192,7 +199,7 @@ func (a *administrator) describeCollection(ctx context.Context, request *veclogv
 	if schema == nil {
 		return nil, apierror.NewCollectionNotFound(request.Name)
 	}
-	return backend.DescribeSchema(schema), nil
+	return backend.DescribeSchema(state.ApplyTombstoneRetention(schema)), nil
 }
 
 func (a *administrator) listShards(ctx context.Context, request *veclogv1.ListShardsRequest) (*veclogv1.ListShardsResponse, error) {

@@ -261,7 +261,7 @@ func decodeSettings(encoded []byte) (*metapb.CollectionSettings, error) {
 	described := backend.DescribeSchema(settings.Schema)
 	request := &veclogv1.CreateCollectionRequest{
 		Name: described.Name, Dimension: described.Dimension, Metric: described.Metric, ShardCount: &described.ShardCount,
-		SealInterval: described.SealInterval, VectorType: described.VectorType, AttributeTypes: described.AttributeTypes,
+		SealInterval: described.SealInterval, VectorType: described.VectorType, AttributeTypes: described.AttributeTypes, TombstoneRetention: described.TombstoneRetention,
 	}
 	if described.LogGroupCount != 0 {
 		request.LogGroupCount = &described.LogGroupCount

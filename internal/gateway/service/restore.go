@@ -64,6 +64,7 @@ func (r *SnapshotService) waitForRestore(ctx context.Context, collectionID uint6
 		if err != nil && !apierror.Convert(err).IsRetryable() {
 			return nil, err
 		}
+		schema = catalog.ApplyTombstoneRetention(schema)
 		return &veclogv1.RestoreProgress{Collection: backend.DescribeSchema(schema), IsComplete: err == nil, CopiedShardCount: schema.ShardCount}, nil
 	}
 	restore, err := catalog.GetRestore(collectionID)

@@ -45,6 +45,8 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 	// These calls wait for object storage, so in a stall they would fill any class that they shared.
 	flushes, longControl := newClass("flush", maxTimeout), newClass("long_control", maxTimeout)
 	flushes.defaultTimeout, longControl.defaultTimeout = longTimeout, longTimeout
+	// Long polls would fill a shared class too.
+	changes := newClass("changes", maxTimeout)
 	snapshotService, objects := &SnapshotService{Cluster: cluster, reader: reader}, newClass("object", maxTimeout)
 
 	methods := map[string]*Method{
@@ -62,6 +64,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"Count":       newMethod(security.Read, searches, reader.countRows),
 		"Get":         newMethod(security.Read, gets, reader.getRows),
 		"Scan":        newMethod(security.Read, exports, reader.scanRows),
+		"Changes":     newMethod(security.Read, changes, reader.readChanges),
 		"ExportShard": newMethod(security.Read, exports, reader.findExportSource),
 
 		"ListCollections":    newMethod(security.Read, control, admin.listCollections),
@@ -80,6 +83,8 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"CreateIndex":      admin.acceptCallID(newMethod(security.Admin, control, admin.createIndex)),
 		"DropIndex":        admin.acceptCallID(newMethod(security.Admin, control, admin.dropIndex)),
 		"DrainNode":        skipConfirmation(admin.acceptCallID(newMethod(security.Admin, control, admin.drainNode))),
+
+		"SetTombstoneRetention": admin.acceptCallID(newMethod(security.Admin, control, admin.setTombstoneRetention)),
 
 		"ListSnapshots":       newMethod(security.Read, control, snapshotService.listSnapshots),
 		"CreateSnapshot":      admin.acceptCallID(newMethod(security.Admin, longControl, snapshotService.createSnapshot)),

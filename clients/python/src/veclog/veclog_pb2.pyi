@@ -290,7 +290,7 @@ class DrainNodeResponse(_message.Message):
     def __init__(self, remaining_count: _Optional[int] = ...) -> None: ...
 
 class Collection(_message.Message):
-    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "id", "log_group_count", "vector_type", "attribute_types")
+    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "id", "log_group_count", "vector_type", "attribute_types", "tombstone_retention")
     class AttributeTypesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -307,6 +307,7 @@ class Collection(_message.Message):
     LOG_GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
     VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTE_TYPES_FIELD_NUMBER: _ClassVar[int]
+    TOMBSTONE_RETENTION_FIELD_NUMBER: _ClassVar[int]
     name: str
     dimension: int
     metric: str
@@ -316,10 +317,11 @@ class Collection(_message.Message):
     log_group_count: int
     vector_type: str
     attribute_types: _containers.ScalarMap[str, str]
-    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., id: _Optional[str] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ...) -> None: ...
+    tombstone_retention: _duration_pb2.Duration
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., id: _Optional[str] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ..., tombstone_retention: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
 
 class CreateCollectionRequest(_message.Message):
-    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "log_group_count", "vector_type", "attribute_types")
+    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "log_group_count", "vector_type", "attribute_types", "tombstone_retention")
     class AttributeTypesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -335,6 +337,7 @@ class CreateCollectionRequest(_message.Message):
     LOG_GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
     VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTE_TYPES_FIELD_NUMBER: _ClassVar[int]
+    TOMBSTONE_RETENTION_FIELD_NUMBER: _ClassVar[int]
     name: str
     dimension: int
     metric: str
@@ -343,7 +346,18 @@ class CreateCollectionRequest(_message.Message):
     log_group_count: int
     vector_type: str
     attribute_types: _containers.ScalarMap[str, str]
-    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ...) -> None: ...
+    tombstone_retention: _duration_pb2.Duration
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ..., tombstone_retention: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
+class SetTombstoneRetentionRequest(_message.Message):
+    __slots__ = ("collection", "retention", "expected_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    RETENTION_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    retention: _duration_pb2.Duration
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., retention: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class ListCollectionsRequest(_message.Message):
     __slots__ = ()
@@ -899,6 +913,70 @@ class ScanResponse(_message.Message):
     position: str
     attributes_json: bytes
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[str] = ..., attributes_json: _Optional[bytes] = ...) -> None: ...
+
+class ChangesRequest(_message.Message):
+    __slots__ = ("collection", "cursor", "limit", "wait", "part", "part_count", "positions", "consistency", "omit_vectors", "use_stored_vectors", "expected_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FIELD_NUMBER: _ClassVar[int]
+    PART_FIELD_NUMBER: _ClassVar[int]
+    PART_COUNT_FIELD_NUMBER: _ClassVar[int]
+    POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    OMIT_VECTORS_FIELD_NUMBER: _ClassVar[int]
+    USE_STORED_VECTORS_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    cursor: str
+    limit: int
+    wait: _duration_pb2.Duration
+    part: int
+    part_count: int
+    positions: _containers.RepeatedScalarFieldContainer[str]
+    consistency: str
+    omit_vectors: bool
+    use_stored_vectors: bool
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., cursor: _Optional[str] = ..., limit: _Optional[int] = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., part: _Optional[int] = ..., part_count: _Optional[int] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., omit_vectors: bool = ..., use_stored_vectors: bool = ..., expected_id: _Optional[str] = ...) -> None: ...
+
+class Change(_message.Message):
+    __slots__ = ("key", "deleted", "version", "vector", "attributes", "exact_integers", "stored_vector", "shard", "position")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    DELETED_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    EXACT_INTEGERS_FIELD_NUMBER: _ClassVar[int]
+    STORED_VECTOR_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    deleted: bool
+    version: int
+    vector: _containers.RepeatedScalarFieldContainer[float]
+    attributes: _struct_pb2.Struct
+    exact_integers: _struct_pb2.Struct
+    stored_vector: bytes
+    shard: int
+    position: int
+    def __init__(self, key: _Optional[str] = ..., deleted: bool = ..., version: _Optional[int] = ..., vector: _Optional[_Iterable[float]] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., stored_vector: _Optional[bytes] = ..., shard: _Optional[int] = ..., position: _Optional[int] = ...) -> None: ...
+
+class ChangesResponse(_message.Message):
+    __slots__ = ("changes", "next_cursor", "position", "is_caught_up", "remaining_count", "stored_vector_type")
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    IS_CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_COUNT_FIELD_NUMBER: _ClassVar[int]
+    STORED_VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
+    changes: _containers.RepeatedCompositeFieldContainer[Change]
+    next_cursor: str
+    position: str
+    is_caught_up: bool
+    remaining_count: int
+    stored_vector_type: str
+    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[str] = ..., is_caught_up: bool = ..., remaining_count: _Optional[int] = ..., stored_vector_type: _Optional[str] = ...) -> None: ...
 
 class CountRequest(_message.Message):
     __slots__ = ("collection", "positions", "consistency", "filter", "expected_id", "text", "text_operator", "facets", "facet_limit")
