@@ -21,6 +21,7 @@ type writeOptions struct {
 	observeFailure  func(*Error)
 	condition       string
 	mustExist       bool
+	versions        []uint64
 	// maySkipRows is set for a write whose result has SkippedKeys.
 	maySkipRows bool
 	// requiresFence makes the write fail unless every log group has fenced the abandoned writes.
@@ -91,6 +92,11 @@ func WithCondition(expression string) WriteOption {
 // WithMustExist makes an Insert skip the rows whose key is absent.
 func WithMustExist() WriteOption {
 	return writeOptionFunc(func(options *writeOptions) { options.mustExist, options.maySkipRows = true, true })
+}
+
+// WithVersions gives a Delete one version for each key; see Row.Version. The version is stored even if the key is absent.
+func WithVersions(versions ...uint64) WriteOption {
+	return writeOptionFunc(func(options *writeOptions) { options.versions, options.maySkipRows = versions, true })
 }
 
 // WithFailureObserver calls observe with the error of each failed attempt, including those that a

@@ -18,6 +18,9 @@ type Row struct {
 	// Reads return string, bool, float64, []string, []any for any other list, and map[string]any. An integer
 	// beyond 2^53 is read as int64, or as uint64 from 2^63 on, and a time as ISO 8601 text.
 	Attributes map[string]any `json:"attributes,omitempty"`
+	// Version is 0 for none. Insert skips a row with a version unless that exceeds the version of its key, live or
+	// deleted. A row without one is always written, and keeps the key's version. See Collection.TombstoneRetention.
+	Version uint64 `json:"version,omitempty"`
 }
 
 // maxPooledRequestSize keeps the storage of an occasional large request from staying allocated.
@@ -45,10 +48,17 @@ func (e *insertEncoder) encodeRequest(collection string, rows []Row) (*veclogv1.
 		if err := e.setAttributes(message, row.Attributes); err != nil {
 			return nil, newInvalidArgumentError("rows[%d].%v", index, err)
 		}
-		message.Key, message.Vector = row.Key, row.Vector
+		message.Key, message.Vector, message.Version = row.Key, row.Vector, encodeVersion(&rows[index].Version)
 		e.pointers = append(e.pointers, message)
 	}
 	return &veclogv1.InsertRequest{Collection: collection, Rows: e.pointers}, nil
+}
+
+func encodeVersion(version *uint64) *uint64 {
+	if *version == 0 {
+		return nil
+	}
+	return version
 }
 
 // rowAttributesFieldNumber is that of Row.attributes in veclog.proto.
@@ -110,5 +120,5 @@ func (e *insertEncoder) release() {
 }
 
 func decodeRow(row *veclogv1.Row) Row {
-	return Row{Key: row.Key, Vector: decodeVector(row), Attributes: attributes.ToMap(attributes.FromMessage(row))}
+	return Row{Key: row.Key, Vector: decodeVector(row), Attributes: attributes.ToMap(attributes.FromMessage(row)), Version: row.GetVersion()}
 }

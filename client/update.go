@@ -24,6 +24,8 @@ type RowUpdate struct {
 	Set map[string]any
 	// Remove holds the names of the attributes to remove.
 	Remove []string
+	// Version has the meaning of Row.Version. An absent key is skipped even with one.
+	Version uint64
 }
 
 // Update changes attributes of existing rows, atomically for each key, with the guarantees of Insert. It keeps
@@ -35,7 +37,7 @@ func (c *Client) Update(ctx context.Context, collection string, rows []RowUpdate
 		if err != nil {
 			return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(newInvalidArgumentError("rows[%d].set: %v", index, err))
 		}
-		message := &veclogv1.RowUpdate{Key: row.Key, Set: object.Values, ExactIntegers: object.ExactIntegers, Remove: slices.Clip(row.Remove)}
+		message := &veclogv1.RowUpdate{Key: row.Key, Set: object.Values, ExactIntegers: object.ExactIntegers, Remove: slices.Clip(row.Remove), Version: encodeVersion(&rows[index].Version)}
 		for name := range row.Set {
 			if object.Values.GetFields()[name] == nil {
 				message.Remove = append(message.Remove, name)
@@ -44,7 +46,9 @@ func (c *Client) Update(ctx context.Context, collection string, rows []RowUpdate
 		request.Rows[index] = message
 	}
 	options, keys := applyWriteOptions(optionList), keyList{len(rows), func(rowIndex int) string { return rows[rowIndex].Key }}
-	options.maySkipRows = true
+	if options.maySkipRows = true; options.versions != nil {
+		return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(newVersionsOptionError())
+	}
 	return c.runWrite(ctx, collection, keys, nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		request.ExpectedId, request.RequestId, request.Producer, request.Condition = attempt.collectionID, attempt.requestID, attempt.producer, attempt.options.condition
 		request.WriteTicket = attempt.ticket
@@ -64,7 +68,7 @@ func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, 
 		ctx, cancel = context.WithTimeout(ctx, max(c.timeout, minFilterDeleteTimeout))
 		defer cancel()
 	}
-	request := &veclogv1.DeleteRequest{Collection: collection, Filter: filter, Condition: options.condition, ExpectedId: options.expectedID, RequestId: options.requestID}
+	request := &veclogv1.DeleteRequest{Collection: collection, Filter: filter, Condition: options.condition, Versions: options.versions, ExpectedId: options.expectedID, RequestId: options.requestID}
 	var failure *Error
 	if request.ExpectedId == "" {
 		if request.ExpectedId, failure = c.fetchCollectionID(ctx, collection, false, &options); failure != nil {

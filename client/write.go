@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,7 +18,7 @@ type WriteResult struct {
 	Position string
 	// ShardPositions holds the position of the write's last row in each shard that it wrote, in shard order.
 	ShardPositions []*veclogv1.ShardPosition
-	// SkippedKeys holds the key of each row that an Update or a conditional write skipped, in request order.
+	// SkippedKeys holds the key of each row that was skipped, as absent or for its condition or version, in request order.
 	SkippedKeys []string
 	// DeletedCount is the number of rows that the last attempt of a DeleteByFilter removed.
 	DeletedCount uint64
@@ -25,7 +26,7 @@ type WriteResult struct {
 
 // Insert inserts rows, replacing those with the same keys. It succeeds only if every row is durable;
 // otherwise the *Error lists the rows that are not. If rows repeats a key, the last occurrence wins.
-func (c *Client) Insert(ctx context.Context, collection string, rows []Row, options ...WriteOption) (WriteResult, error) {
+func (c *Client) Insert(ctx context.Context, collection string, rows []Row, optionList ...WriteOption) (WriteResult, error) {
 	encoder := insertEncoders.Get().(*insertEncoder)
 	defer encoder.release()
 	request, failure := encoder.encodeRequest(collection, rows)
@@ -33,12 +34,21 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 		return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(failure)
 	}
 	keys := keyList{len(rows), func(rowIndex int) string { return rows[rowIndex].Key }}
-	return c.runWrite(ctx, collection, keys, c.newWindowSlot(collection, request.SizeVT()), applyWriteOptions(options), func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
+	options := applyWriteOptions(optionList)
+	options.maySkipRows = options.maySkipRows || slices.ContainsFunc(rows, func(row Row) bool { return row.Version != 0 })
+	if options.versions != nil {
+		return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(newVersionsOptionError())
+	}
+	return c.runWrite(ctx, collection, keys, c.newWindowSlot(collection, request.SizeVT()), options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		encoder.packVectors(request, rows, c.vectorTypes.getType(attempt.collectionID))
 		request.ExpectedId, request.RequestId, request.Producer = attempt.collectionID, attempt.requestID, attempt.producer
 		request.Condition, request.MustExist, request.WriteTicket = attempt.options.condition, attempt.options.mustExist, attempt.ticket
 		return attempt.stub.Insert(ctx, request, attempt.callOption)
 	})
+}
+
+func newVersionsOptionError() *Error {
+	return newInvalidArgumentError("WithVersions applies only to Delete; set the Version of each row")
 }
 
 // Delete deletes rows by key, with the guarantees of Insert. Deleting a missing key succeeds.
@@ -49,7 +59,7 @@ func (c *Client) Delete(ctx context.Context, collection string, keys []string, o
 func (c *Client) deleteKeys(ctx context.Context, collection string, keys []string, options writeOptions) (WriteResult, error) {
 	return c.runWrite(ctx, collection, keyList{len(keys), func(rowIndex int) string { return keys[rowIndex] }}, nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		request := &veclogv1.DeleteRequest{
-			Collection: collection, Keys: keys, Condition: attempt.options.condition,
+			Collection: collection, Keys: keys, Versions: attempt.options.versions, Condition: attempt.options.condition,
 			ExpectedId: attempt.collectionID, RequestId: attempt.requestID, Producer: attempt.producer, WriteTicket: attempt.ticket,
 		}
 		return attempt.stub.Delete(ctx, request, attempt.callOption)

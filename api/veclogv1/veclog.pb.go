@@ -3088,8 +3088,11 @@ type Row struct {
 	// them if the call has the metadata key "veclog-accept-16-bit-vectors".
 	Float16Vector  []byte `protobuf:"bytes,5,opt,name=float16_vector,json=float16Vector,proto3" json:"float16_vector,omitempty"`
 	Bfloat16Vector []byte `protobuf:"bytes,6,opt,name=bfloat16_vector,json=bfloat16Vector,proto3" json:"bfloat16_vector,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Above 0. An insert skips the row unless this exceeds the version of its key, live or deleted. A write without
+	// one keeps the key's version. It requires the collection's tombstone_retention.
+	Version       *uint64 `protobuf:"varint,7,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -3162,6 +3165,13 @@ func (x *Row) GetBfloat16Vector() []byte {
 		return x.Bfloat16Vector
 	}
 	return nil
+}
+
+func (x *Row) GetVersion() uint64 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
 }
 
 // Producer identifies one write of a long-lived client for retry deduplication. Its request needs a write_ticket.
@@ -3646,6 +3656,8 @@ type RowUpdate struct {
 	Remove []string `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
 	// For gRPC only. It completes set; see Row.exact_integers.
 	ExactIntegers *structpb.Struct `protobuf:"bytes,4,opt,name=exact_integers,json=exactIntegers,proto3" json:"exact_integers,omitempty"`
+	// See Row.version.
+	Version       *uint64 `protobuf:"varint,5,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3706,6 +3718,13 @@ func (x *RowUpdate) GetExactIntegers() *structpb.Struct {
 		return x.ExactIntegers
 	}
 	return nil
+}
+
+func (x *RowUpdate) GetVersion() uint64 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
 }
 
 type UpdateRequest struct {
@@ -3822,6 +3841,8 @@ type DeleteRequest struct {
 	// Deletes every row that matches this CEL expression. It needs a request_id or a producer. A resend is a new
 	// evaluation, unless an attempt with that identity has succeeded; then it deletes nothing.
 	Filter string `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Empty, or the version of each of keys; see Row.version. It is stored even if the key is absent.
+	Versions []uint64 `protobuf:"varint,8,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// Bounds the time for which this request can take effect. It needs expected_id. See GetWriteTicket.
 	WriteTicket   *WriteTicket `protobuf:"bytes,13,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3907,6 +3928,13 @@ func (x *DeleteRequest) GetFilter() string {
 	return ""
 }
 
+func (x *DeleteRequest) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 func (x *DeleteRequest) GetWriteTicket() *WriteTicket {
 	if x != nil {
 		return x.WriteTicket
@@ -3972,7 +4000,7 @@ type WriteResponse struct {
 	Position string `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The position of the request's last row in each shard that it wrote, in shard order.
 	ShardPositions []*ShardPosition `protobuf:"bytes,2,rep,name=shard_positions,json=shardPositions,proto3" json:"shard_positions,omitempty"`
-	// The key of each row that an update or a conditional write skipped, in request order.
+	// The key of each row that was skipped, as absent or for its condition or version, in request order.
 	SkippedKeys []string `protobuf:"bytes,3,rep,name=skipped_keys,json=skippedKeys,proto3" json:"skipped_keys,omitempty"`
 	// The number of rows that this attempt of a delete by filter removed.
 	DeletedCount  uint64 `protobuf:"varint,4,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
@@ -8244,7 +8272,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"collection\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\tR\n" +
 	"expectedId\"\x13\n" +
-	"\x11DropIndexResponse\"\xf8\x01\n" +
+	"\x11DropIndexResponse\"\xa3\x02\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x127\n" +
@@ -8253,7 +8281,10 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"attributes\x12>\n" +
 	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\x12%\n" +
 	"\x0efloat16_vector\x18\x05 \x01(\fR\rfloat16Vector\x12'\n" +
-	"\x0fbfloat16_vector\x18\x06 \x01(\fR\x0ebfloat16Vector\"\xc7\x01\n" +
+	"\x0fbfloat16_vector\x18\x06 \x01(\fR\x0ebfloat16Vector\x12\x1d\n" +
+	"\aversion\x18\a \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
+	"\n" +
+	"\b_version\"\xc7\x01\n" +
 	"\bProducer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x126\n" +
@@ -8298,12 +8329,15 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	" \x01(\tR\tcondition\x12\x1d\n" +
 	"\n" +
 	"must_exist\x18\v \x01(\bR\tmustExist\x129\n" +
-	"\fwrite_ticket\x18\r \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\"\xa0\x01\n" +
+	"\fwrite_ticket\x18\r \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\"\xcb\x01\n" +
 	"\tRowUpdate\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x03set\x18\x02 \x01(\v2\x17.google.protobuf.StructR\x03set\x12\x16\n" +
 	"\x06remove\x18\x03 \x03(\tR\x06remove\x12>\n" +
-	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\"\xa3\x02\n" +
+	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\x12\x1d\n" +
+	"\aversion\x18\x05 \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
+	"\n" +
+	"\b_version\"\xa3\x02\n" +
 	"\rUpdateRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -8315,7 +8349,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vexpected_id\x18\x05 \x01(\tR\n" +
 	"expectedId\x12\x1c\n" +
 	"\tcondition\x18\x06 \x01(\tR\tcondition\x129\n" +
-	"\fwrite_ticket\x18\r \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\"\xa5\x02\n" +
+	"\fwrite_ticket\x18\r \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\"\xc1\x02\n" +
 	"\rDeleteRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -8327,7 +8361,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vexpected_id\x18\x05 \x01(\tR\n" +
 	"expectedId\x12\x1c\n" +
 	"\tcondition\x18\x06 \x01(\tR\tcondition\x12\x16\n" +
-	"\x06filter\x18\a \x01(\tR\x06filter\x129\n" +
+	"\x06filter\x18\a \x01(\tR\x06filter\x12\x1a\n" +
+	"\bversions\x18\b \x03(\x04R\bversions\x129\n" +
 	"\fwrite_ticket\x18\r \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\"A\n" +
 	"\rShardPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
@@ -9096,6 +9131,8 @@ func file_api_veclogv1_veclog_proto_init() {
 	}
 	file_api_veclogv1_veclog_proto_msgTypes[32].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[43].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[53].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[61].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[70].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[71].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[78].OneofWrappers = []any{}

@@ -43,6 +43,8 @@ type Collection struct {
 	AllShards []uint32
 	// ServedPositions[s] is the highest applied position of shard s in any read of this gateway. It never decreases.
 	ServedPositions []atomic.Uint64
+	// HasVersions is set once the gateway has learned that rows have versions, which later writes must read and keep.
+	HasVersions atomic.Bool
 	// RowEstimate and Routes belong to package fanout.
 	RowEstimate atomic.Int64
 	Routes      atomic.Value

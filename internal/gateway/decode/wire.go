@@ -47,6 +47,7 @@ func UnmarshalProtobuf(data []byte, request Request) error {
 // wireChecker checks the fields and limits of one request before it is decoded.
 type wireChecker struct {
 	stringCounter
+	packedIntegerCount int
 	// deferredField is nil, or a Struct field whose framing the decoder checks if it needs to.
 	deferredField protoreflect.FieldDescriptor
 }
@@ -94,6 +95,8 @@ func (c *wireChecker) checkPayload(payload []byte, field protoreflect.FieldDescr
 		if len(payload)/4 > limits.MaxDimension {
 			return newElementCountError(len(payload)/4, limits.MaxDimension)
 		}
+	case protoreflect.Uint64Kind:
+		return c.countPackedIntegers(payload)
 	case protoreflect.MessageKind:
 		isStruct := field.Message().FullName() == structName
 		if isStruct && len(payload) > maxStructWireSize {
@@ -106,6 +109,20 @@ func (c *wireChecker) checkPayload(payload []byte, field protoreflect.FieldDescr
 			return checkFraming(payload, field.Message())
 		}
 		return c.checkMessage(payload, field.Message())
+	}
+	return nil
+}
+
+// countPackedIntegers limits the versions of a request, each of which takes 8 bytes for as few as 1 on the wire.
+func (c *wireChecker) countPackedIntegers(payload []byte) error {
+	for _, encoded := range payload {
+		// Only the last byte of a varint is below 0x80.
+		if encoded < 0x80 {
+			c.packedIntegerCount++
+		}
+	}
+	if c.packedIntegerCount > limits.MaxRowCount {
+		return newElementCountError(c.packedIntegerCount, limits.MaxRowCount)
 	}
 	return nil
 }

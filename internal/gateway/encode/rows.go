@@ -85,6 +85,9 @@ func ConvertRows(ctx context.Context, rows []*querypb.Row, storedType vectortype
 		message := &veclogv1.Row{}
 		for _, row := range rows {
 			vectors.setVector(message, row)
+			if message.Version = nil; row.Version != 0 {
+				message.Version = &row.Version
+			}
 			if message.Key = row.Key; !yield(message, row.Attributes) {
 				return
 			}

@@ -25,7 +25,7 @@ func buildBootstrapSnapshot(schema *metapb.Collection, groupIndex uint32, initia
 	}
 	state := &peerpb.GroupState{FormatVersion: snapshotFormatVersion, Membership: initial}
 	for index := int(groupIndex); index < len(schema.InitialPositions); index += int(schema.LogGroupCount) {
-		state.Shards = append(state.Shards, &peerpb.ShardState{Position: schema.InitialPositions[index]})
+		state.Shards = append(state.Shards, &peerpb.ShardState{Position: schema.InitialPositions[index], HasVersions: schema.HasInitialVersions})
 	}
 	return buildInitialSnapshot(state)
 }

@@ -24,9 +24,10 @@ func CommitShard(ctx context.Context, objects bucket.Shard, first manifest.Manif
 // CompleteSchema starts the log of each shard of schema after its checkpoint, and stores the result as of the revision after
 // catalogRevision. It must precede the publication of the copy, which may delete the source.
 func CompleteSchema(ctx context.Context, store objectstore.Store, schema *metapb.Collection, manifests map[uint32]manifest.Manifest, catalogRevision int64) error {
-	schema.InitialPositions = make([]uint64, schema.ShardCount)
+	schema.InitialPositions, schema.HasInitialVersions = make([]uint64, schema.ShardCount), false
 	for index := range schema.ShardCount {
 		schema.InitialPositions[index] = manifests[index].Checkpoint
+		schema.HasInitialVersions = schema.HasInitialVersions || manifest.HaveVersions(manifests[index].Segments)
 	}
 	return bucket.WriteSchema(ctx, store, schema, catalogRevision+1)
 }

@@ -513,20 +513,22 @@ class DropIndexResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Row(_message.Message):
-    __slots__ = ("key", "vector", "attributes", "exact_integers", "float16_vector", "bfloat16_vector")
+    __slots__ = ("key", "vector", "attributes", "exact_integers", "float16_vector", "bfloat16_vector", "version")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VECTOR_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
     EXACT_INTEGERS_FIELD_NUMBER: _ClassVar[int]
     FLOAT16_VECTOR_FIELD_NUMBER: _ClassVar[int]
     BFLOAT16_VECTOR_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
     key: str
     vector: _containers.RepeatedScalarFieldContainer[float]
     attributes: _struct_pb2.Struct
     exact_integers: _struct_pb2.Struct
     float16_vector: bytes
     bfloat16_vector: bytes
-    def __init__(self, key: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., float16_vector: _Optional[bytes] = ..., bfloat16_vector: _Optional[bytes] = ...) -> None: ...
+    version: int
+    def __init__(self, key: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., float16_vector: _Optional[bytes] = ..., bfloat16_vector: _Optional[bytes] = ..., version: _Optional[int] = ...) -> None: ...
 
 class Producer(_message.Message):
     __slots__ = ("id", "sequence", "lowest_pending_sequence", "retry_age_ms", "has_no_abandoned_writes")
@@ -605,16 +607,18 @@ class InsertRequest(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., packed_vectors: _Optional[bytes] = ..., packed_vector_type: _Optional[str] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ..., must_exist: bool = ..., write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ...) -> None: ...
 
 class RowUpdate(_message.Message):
-    __slots__ = ("key", "set", "remove", "exact_integers")
+    __slots__ = ("key", "set", "remove", "exact_integers", "version")
     KEY_FIELD_NUMBER: _ClassVar[int]
     SET_FIELD_NUMBER: _ClassVar[int]
     REMOVE_FIELD_NUMBER: _ClassVar[int]
     EXACT_INTEGERS_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
     key: str
     set: _struct_pb2.Struct
     remove: _containers.RepeatedScalarFieldContainer[str]
     exact_integers: _struct_pb2.Struct
-    def __init__(self, key: _Optional[str] = ..., set: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., remove: _Optional[_Iterable[str]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+    version: int
+    def __init__(self, key: _Optional[str] = ..., set: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., remove: _Optional[_Iterable[str]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., version: _Optional[int] = ...) -> None: ...
 
 class UpdateRequest(_message.Message):
     __slots__ = ("collection", "rows", "request_id", "producer", "expected_id", "condition", "write_ticket")
@@ -635,7 +639,7 @@ class UpdateRequest(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[RowUpdate, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ..., write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
-    __slots__ = ("collection", "keys", "request_id", "producer", "expected_id", "condition", "filter", "write_ticket")
+    __slots__ = ("collection", "keys", "request_id", "producer", "expected_id", "condition", "filter", "versions", "write_ticket")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
@@ -643,6 +647,7 @@ class DeleteRequest(_message.Message):
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
     FILTER_FIELD_NUMBER: _ClassVar[int]
+    VERSIONS_FIELD_NUMBER: _ClassVar[int]
     WRITE_TICKET_FIELD_NUMBER: _ClassVar[int]
     collection: str
     keys: _containers.RepeatedScalarFieldContainer[str]
@@ -651,8 +656,9 @@ class DeleteRequest(_message.Message):
     expected_id: str
     condition: str
     filter: str
+    versions: _containers.RepeatedScalarFieldContainer[int]
     write_ticket: WriteTicket
-    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ..., filter: _Optional[str] = ..., write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ...) -> None: ...
+    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ..., filter: _Optional[str] = ..., versions: _Optional[_Iterable[int]] = ..., write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ...) -> None: ...
 
 class ShardPosition(_message.Message):
     __slots__ = ("shard", "position")

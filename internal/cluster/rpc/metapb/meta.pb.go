@@ -411,6 +411,8 @@ type Collection struct {
 	// The log of shard s starts after initial_positions[s]. It is empty unless the collection was
 	// recovered or restored, in which case sealed segments hold the earlier positions.
 	InitialPositions []uint64 `protobuf:"varint,15,rep,packed,name=initial_positions,json=initialPositions,proto3" json:"initial_positions,omitempty"`
+	// With initial_positions: the sealed segments before them have versions. Feature version 5.
+	HasInitialVersions bool `protobuf:"varint,40,opt,name=has_initial_versions,json=hasInitialVersions,proto3" json:"has_initial_versions,omitempty"`
 	// In name order.
 	AttributeDeclarations []*AttributeDeclaration `protobuf:"bytes,13,rep,name=attribute_declarations,json=attributeDeclarations,proto3" json:"attribute_declarations,omitempty"`
 	// Keys the hash of the query nodes' key index, and so the scan order. No API call returns it. It needs feature
@@ -513,6 +515,13 @@ func (x *Collection) GetInitialPositions() []uint64 {
 		return x.InitialPositions
 	}
 	return nil
+}
+
+func (x *Collection) GetHasInitialVersions() bool {
+	if x != nil {
+		return x.HasInitialVersions
+	}
+	return false
 }
 
 func (x *Collection) GetAttributeDeclarations() []*AttributeDeclaration {
@@ -1059,7 +1068,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18) \x01(\x06R\tprocessId\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18* \x01(\bR\tisRetired\"\x8d\x04\n" +
+	"is_retired\x18* \x01(\bR\tisRetired\"\xbf\x04\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1072,7 +1081,8 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\x128\n" +
 	"\vvector_type\x18\f \x01(\x0e2\x17.veclog.meta.VectorTypeR\n" +
 	"vectorType\x12+\n" +
-	"\x11initial_positions\x18\x0f \x03(\x04R\x10initialPositions\x12X\n" +
+	"\x11initial_positions\x18\x0f \x03(\x04R\x10initialPositions\x120\n" +
+	"\x14has_initial_versions\x18( \x01(\bR\x12hasInitialVersions\x12X\n" +
 	"\x16attribute_declarations\x18\r \x03(\v2!.veclog.meta.AttributeDeclarationR\x15attributeDeclarations\x12&\n" +
 	"\x0fkey_hash_secret\x18\x10 \x01(\x06R\rkeyHashSecret\x124\n" +
 	"\x16tombstone_retention_ns\x18\x14 \x01(\x03R\x14tombstoneRetentionNs\">\n" +

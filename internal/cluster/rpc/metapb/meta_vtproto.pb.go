@@ -92,6 +92,7 @@ func (m *Collection) CloneVT() *Collection {
 	r.SealIntervalNs = m.SealIntervalNs
 	r.LogGroupCount = m.LogGroupCount
 	r.VectorType = m.VectorType
+	r.HasInitialVersions = m.HasInitialVersions
 	r.KeyHashSecret = m.KeyHashSecret
 	r.TombstoneRetentionNs = m.TombstoneRetentionNs
 	if rhs := m.InitialPositions; rhs != nil {
@@ -488,6 +489,9 @@ func (this *Collection) EqualVT(that *Collection) bool {
 		return false
 	}
 	if this.TombstoneRetentionNs != that.TombstoneRetentionNs {
+		return false
+	}
+	if this.HasInitialVersions != that.HasInitialVersions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1064,6 +1068,18 @@ func (m *Collection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasInitialVersions {
+		i--
+		if m.HasInitialVersions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.TombstoneRetentionNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneRetentionNs))
@@ -1792,6 +1808,9 @@ func (m *Collection) SizeVT() (n int) {
 	}
 	if m.TombstoneRetentionNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TombstoneRetentionNs))
+	}
+	if m.HasInitialVersions {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2949,6 +2968,26 @@ func (m *Collection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasInitialVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasInitialVersions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5207,6 +5246,26 @@ func (m *Collection) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasInitialVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasInitialVersions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
