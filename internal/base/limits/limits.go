@@ -22,6 +22,12 @@ const (
 	// MaxFacetCount is the limit on the facets of one count, and MaxFacetValueCount that on the returned values of each.
 	MaxFacetCount      = 16
 	MaxFacetValueCount = 1000
+	// MaxTextSize is the limit on the bytes of the text of a search or count, and MaxTextWordCount that on its distinct words.
+	MaxTextSize      = 4096
+	MaxTextWordCount = 64
+	// MaxTextAttributeCount is the limit on the attributes of a text index, and MaxTextAttributeNameSize that on the bytes of each name.
+	MaxTextAttributeCount    = 32
+	MaxTextAttributeNameSize = 256
 	// MaxMessageSize is the limit on the bytes of a request and of a response.
 	MaxMessageSize = 64 << 20
 	// MaxSnapshotCount is the limit on the snapshots under one collection name. A schedule may keep half as many.

@@ -34,6 +34,7 @@ type Cursor struct {
 	count      int
 	inlineRows []byte
 	listOffset uint64
+	word       wordEntry
 }
 
 // NewCursor returns a cursor at the first term that is at least bound.
@@ -123,6 +124,9 @@ func (c *Cursor) Advance() {
 		c.inlineRows = c.input.readBytes()
 	} else {
 		c.listOffset = c.input.readInteger()
+	}
+	if c.file.HasWords() {
+		c.readWordEntry()
 	}
 }
 

@@ -46,8 +46,9 @@ type footer struct {
 	OrdinalsOffset             uint64
 	BlockIndexOffset           uint64
 	RunsOffset                 uint64
-	FrequenciesOffset          uint64
 	RowLengthsOffset           uint64
+	WordCount                  uint64
+	MaxRowLength               uint32
 	BodyChecksum, TailChecksum uint32
 }
 
@@ -60,8 +61,10 @@ type File struct {
 	footer footer
 	runs   []Run
 	// ordinals holds the ordinal of each row's term. Its width is 0 if a row can have several terms.
-	ordinals  packedArray
-	isCorrupt atomic.Bool
+	ordinals packedArray
+	// rowLengths holds the number of words of each row. Its width is 0 unless the file is one of words.
+	rowLengths packedArray
+	isCorrupt  atomic.Bool
 }
 
 // Open verifies and decodes the footer and the runs. The result aliases data.
@@ -86,6 +89,9 @@ func Open(data []byte) (*File, error) {
 	}
 	if f.footer.OrdinalsOffset != 0 {
 		f.ordinals = newPackedArray(int(f.footer.OrdinalsOffset/wordSize), getBitCount(uint64(f.footer.TermCount)))
+	}
+	if f.footer.RowLengthsOffset != 0 {
+		f.rowLengths = newPackedArray(int(f.footer.RowLengthsOffset/wordSize), getBitCount(uint64(f.footer.MaxRowLength)))
 	}
 	return f, nil
 }

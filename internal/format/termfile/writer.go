@@ -23,6 +23,10 @@ type Writer struct {
 	// ordinals is indexed by row number. It is nil unless hasOrdinals is set.
 	hasOrdinals bool
 	ordinals    []uint32
+	// rowLengths and frequenciesByRow are indexed by row number, and nil unless hasWords is set. The second is a buffer.
+	hasWords         bool
+	rowLengths       []uint16
+	frequenciesByRow []uint8
 
 	// entries holds those of the current block, which follow the term separator and have firstOrdinal.
 	entries, separator, lastTerm []byte
@@ -216,6 +220,9 @@ func (w *Writer) Finish() error {
 	if w.hasOrdinals {
 		ordinals := w.getOrdinals()
 		w.footer.OrdinalsOffset = w.writeArray(getBitCount(uint64(w.footer.TermCount)), len(ordinals), func(row int) uint64 { return uint64(ordinals[row]) })
+	}
+	if w.hasWords {
+		w.writeRowLengths()
 	}
 	w.footer.BlockIndexOffset = w.offset
 	w.blockOffsets, w.separatorOffsets = append(w.blockOffsets, 0), append(w.separatorOffsets, uint32(len(w.separators)))

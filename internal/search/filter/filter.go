@@ -15,6 +15,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
+	"github.com/gunnarsen-visual/veclog/internal/search/textquery"
 )
 
 const (
@@ -51,6 +52,9 @@ type Filter struct {
 	expression      string
 	declaresNew     bool
 	latestBinding   atomic.Pointer[binding]
+	// base and text are the arguments of RequireText, if that has made the filter.
+	base *Filter
+	text *textquery.Query
 }
 
 // Options are the parameters of CompileContext.
@@ -176,6 +180,9 @@ func (f *Filter) ReadsKey() bool { return f.readsKey }
 // Match reports whether the expression yields true for a row's key and encoded attributes. An evaluation error, such
 // as a missing attribute, is not a match. Match fails only if the result is undetermined, as when the cost limit is exceeded.
 func (f *Filter) Match(key, encodedAttributes []byte) (bool, error) {
+	if f.text != nil {
+		return f.matchText(key, encodedAttributes)
+	}
 	return f.MatchWrite(key, encodedAttributes, nil)
 }
 

@@ -26,6 +26,8 @@ const (
 	KindInstants
 	// KindElements has, for a list or an object, tagContainer and the terms of its elements or names. A time has both of its terms.
 	KindElements
+	// KindWords has the words of a text index, without tags. Only NewWordColumn makes such a column.
+	KindWords
 )
 
 // Column is the unit of indexing: one kind of terms of one attribute, or of the key.
@@ -35,13 +37,16 @@ type Column struct {
 }
 
 // IsValid reports whether this release knows c.Kind.
-func (c Column) IsValid() bool { return c.Kind <= KindElements }
+func (c Column) IsValid() bool { return c.Kind <= KindWords }
 
 // IsSingleValued reports whether each row has exactly one term.
-func (c Column) IsSingleValued() bool { return c.Kind != KindElements }
+func (c Column) IsSingleValued() bool { return c.Kind < KindElements }
 
 // String returns the operand as a filter names it.
 func (c Column) String() string {
+	if c.Kind == KindWords {
+		return "the text index"
+	}
 	name := "key"
 	if c.Name != KeyColumnName {
 		name = "attributes." + strings.ReplaceAll(c.Name, pathSeparator, ".")
@@ -56,23 +61,29 @@ const TermPaddingSize = 16
 type Extractor struct {
 	column Column
 	path   []string
+	words  wordSource
 	terms  []byte
 	ends   []uint32
 }
 
 // NewExtractor returns an extractor of the terms of column.
 func NewExtractor(column Column) Extractor {
+	if column.Kind == KindWords {
+		return Extractor{column: column, words: parseWordSource(column.Name)}
+	}
 	return Extractor{column: column, path: strings.Split(column.Name, pathSeparator)}
 }
 
-// ExtractTerms returns the terms of a row, which are valid until the next call. Term i is terms[ends[i]:ends[i+1]]. A list can repeat a term.
+// ExtractTerms returns the terms of a row, which are valid until the next call. Term i is terms[ends[i]:ends[i+1]]. A list or a text can repeat a term.
 func (e *Extractor) ExtractTerms(key, encodedAttributes []byte) (terms []byte, ends []uint32) {
 	value, exists := attributes.NewString(key), true
-	if e.column.Name != KeyColumnName {
+	if e.column.Name != KeyColumnName && e.column.Kind != KindWords {
 		value, exists = attributes.Lookup(encodedAttributes, e.path...)
 	}
 	e.terms, e.ends = e.terms[:0], append(e.ends[:0], 0)
 	switch {
+	case e.column.Kind == KindWords:
+		e.addWords(encodedAttributes)
 	case exists && value.IsContainer():
 		if e.endTerm(append(e.terms, tagContainer)); e.column.Kind == KindElements {
 			for member := range value.Members() {
