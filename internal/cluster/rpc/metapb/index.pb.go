@@ -193,6 +193,79 @@ func (x *Index) GetTermColumns() []*TermColumn {
 	return nil
 }
 
+// TextIndex defines a collection's text index. It requires feature version 5.
+type TextIndex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random and nonzero. A text index that is dropped and created again has a new ID.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Distinct and ascending.
+	Attributes []string `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	// An analyzer.Language.
+	Language string `protobuf:"bytes,3,opt,name=language,proto3" json:"language,omitempty"`
+	// Set by the first gateway that finds the index built in every shard. It is never cleared, except in a copy of the collection.
+	IsReady       bool `protobuf:"varint,4,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TextIndex) Reset() {
+	*x = TextIndex{}
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TextIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TextIndex) ProtoMessage() {}
+
+func (x *TextIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TextIndex.ProtoReflect.Descriptor instead.
+func (*TextIndex) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TextIndex) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TextIndex) GetAttributes() []string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *TextIndex) GetLanguage() string {
+	if x != nil {
+		return x.Language
+	}
+	return ""
+}
+
+func (x *TextIndex) GetIsReady() bool {
+	if x != nil {
+		return x.IsReady
+	}
+	return false
+}
+
 // TermColumn is an termquery.Column.
 type TermColumn struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -206,7 +279,7 @@ type TermColumn struct {
 
 func (x *TermColumn) Reset() {
 	*x = TermColumn{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +291,7 @@ func (x *TermColumn) String() string {
 func (*TermColumn) ProtoMessage() {}
 
 func (x *TermColumn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +304,7 @@ func (x *TermColumn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermColumn.ProtoReflect.Descriptor instead.
 func (*TermColumn) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TermColumn) GetName() []byte {
@@ -271,7 +344,7 @@ type Calibration struct {
 
 func (x *Calibration) Reset() {
 	*x = Calibration{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +356,7 @@ func (x *Calibration) String() string {
 func (*Calibration) ProtoMessage() {}
 
 func (x *Calibration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +369,7 @@ func (x *Calibration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calibration.ProtoReflect.Descriptor instead.
 func (*Calibration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Calibration) GetCodebookId() uint64 {
@@ -349,7 +422,7 @@ type CodebookFit struct {
 
 func (x *CodebookFit) Reset() {
 	*x = CodebookFit{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +434,7 @@ func (x *CodebookFit) String() string {
 func (*CodebookFit) ProtoMessage() {}
 
 func (x *CodebookFit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +447,7 @@ func (x *CodebookFit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodebookFit.ProtoReflect.Descriptor instead.
 func (*CodebookFit) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CodebookFit) GetCodebookId() uint64 {
@@ -419,7 +492,7 @@ type Codebook struct {
 
 func (x *Codebook) Reset() {
 	*x = Codebook{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +504,7 @@ func (x *Codebook) String() string {
 func (*Codebook) ProtoMessage() {}
 
 func (x *Codebook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +517,7 @@ func (x *Codebook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Codebook.ProtoReflect.Descriptor instead.
 func (*Codebook) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Codebook) GetId() uint64 {
@@ -511,7 +584,7 @@ type TrainingRequest struct {
 
 func (x *TrainingRequest) Reset() {
 	*x = TrainingRequest{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +596,7 @@ func (x *TrainingRequest) String() string {
 func (*TrainingRequest) ProtoMessage() {}
 
 func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +609,7 @@ func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingRequest.ProtoReflect.Descriptor instead.
 func (*TrainingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TrainingRequest) GetLiveRowCount() uint64 {
@@ -592,7 +665,14 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\fterm_columns\x18( \x03(\v2\x17.veclog.meta.TermColumnR\vtermColumns\x1a?\n" +
 	"\x11EffortLevelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"O\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"r\n" +
+	"\tTextIndex\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x02 \x03(\tR\n" +
+	"attributes\x12\x1a\n" +
+	"\blanguage\x18\x03 \x01(\tR\blanguage\x12\x19\n" +
+	"\bis_ready\x18\x04 \x01(\bR\aisReady\"O\n" +
 	"\n" +
 	"TermColumn\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
@@ -638,25 +718,26 @@ func file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_index_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_cluster_rpc_metapb_index_proto_goTypes = []any{
 	(*Index)(nil),           // 0: veclog.meta.Index
-	(*TermColumn)(nil),      // 1: veclog.meta.TermColumn
-	(*Calibration)(nil),     // 2: veclog.meta.Calibration
-	(*CodebookFit)(nil),     // 3: veclog.meta.CodebookFit
-	(*Codebook)(nil),        // 4: veclog.meta.Codebook
-	(*TrainingRequest)(nil), // 5: veclog.meta.TrainingRequest
-	nil,                     // 6: veclog.meta.Index.EffortLevelsEntry
+	(*TextIndex)(nil),       // 1: veclog.meta.TextIndex
+	(*TermColumn)(nil),      // 2: veclog.meta.TermColumn
+	(*Calibration)(nil),     // 3: veclog.meta.Calibration
+	(*CodebookFit)(nil),     // 4: veclog.meta.CodebookFit
+	(*Codebook)(nil),        // 5: veclog.meta.Codebook
+	(*TrainingRequest)(nil), // 6: veclog.meta.TrainingRequest
+	nil,                     // 7: veclog.meta.Index.EffortLevelsEntry
 }
 var file_internal_cluster_rpc_metapb_index_proto_depIdxs = []int32{
-	4, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
-	5, // 1: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
-	4, // 2: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
-	2, // 3: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
-	2, // 4: veclog.meta.Index.other_calibrations:type_name -> veclog.meta.Calibration
-	3, // 5: veclog.meta.Index.fit:type_name -> veclog.meta.CodebookFit
-	6, // 6: veclog.meta.Index.effort_levels:type_name -> veclog.meta.Index.EffortLevelsEntry
-	1, // 7: veclog.meta.Index.term_columns:type_name -> veclog.meta.TermColumn
+	5, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
+	6, // 1: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
+	5, // 2: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
+	3, // 3: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
+	3, // 4: veclog.meta.Index.other_calibrations:type_name -> veclog.meta.Calibration
+	4, // 5: veclog.meta.Index.fit:type_name -> veclog.meta.CodebookFit
+	7, // 6: veclog.meta.Index.effort_levels:type_name -> veclog.meta.Index.EffortLevelsEntry
+	2, // 7: veclog.meta.Index.term_columns:type_name -> veclog.meta.TermColumn
 	8, // [8:8] is the sub-list for method output_type
 	8, // [8:8] is the sub-list for method input_type
 	8, // [8:8] is the sub-list for extension type_name
@@ -675,7 +756,7 @@ func file_internal_cluster_rpc_metapb_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_index_proto_rawDesc), len(file_internal_cluster_rpc_metapb_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,8 @@ const (
 	SearchMethod_SEARCH_METHOD_MATCHES SearchMethod = 5
 	// An exact search that evaluates on every row a filter which the term index does not serve.
 	SearchMethod_SEARCH_METHOD_FULL_PASS SearchMethod = 6
+	// A ranking of the rows that the text index has for the words of a text.
+	SearchMethod_SEARCH_METHOD_TEXT SearchMethod = 7
 )
 
 // Enum value maps for SearchMethod.
@@ -48,6 +50,7 @@ var (
 		4: "SEARCH_METHOD_LISTS",
 		5: "SEARCH_METHOD_MATCHES",
 		6: "SEARCH_METHOD_FULL_PASS",
+		7: "SEARCH_METHOD_TEXT",
 	}
 	SearchMethod_value = map[string]int32{
 		"SEARCH_METHOD_UNSPECIFIED":        0,
@@ -57,6 +60,7 @@ var (
 		"SEARCH_METHOD_LISTS":              4,
 		"SEARCH_METHOD_MATCHES":            5,
 		"SEARCH_METHOD_FULL_PASS":          6,
+		"SEARCH_METHOD_TEXT":               7,
 	}
 )
 
@@ -427,6 +431,8 @@ type SearchRequest struct {
 	Key string `protobuf:"bytes,21,opt,name=key,proto3" json:"key,omitempty"`
 	// From feature version 5 on, this replaces vector. It has the encoding of a stored vector of the collection.
 	PackedVector []byte `protobuf:"bytes,22,opt,name=packed_vector,json=packedVector,proto3" json:"packed_vector,omitempty"`
+	// Without a vector, the hits are the best matches of this, and the distance of each is its negated score.
+	Text *TextQuery `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
 	// If set, top_k is the length of each ranking, and group_by only sets Hit.group.
 	Reranking     *Reranking `protobuf:"bytes,40,opt,name=reranking,proto3" json:"reranking,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -575,6 +581,13 @@ func (x *SearchRequest) GetPackedVector() []byte {
 	return nil
 }
 
+func (x *SearchRequest) GetText() *TextQuery {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
 func (x *SearchRequest) GetReranking() *Reranking {
 	if x != nil {
 		return x.Reranking
@@ -647,6 +660,209 @@ func (x *Reranking) GetRanksAllMatches() bool {
 	return false
 }
 
+// TextQuery is a text that a gateway has split into words. It requires feature version 5.
+type TextQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the text index. A node that knows another one, or none, fails with UNAVAILABLE.
+	IndexId uint64 `protobuf:"fixed64,1,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
+	// Distinct and ascending. Without words, no row matches.
+	Words            []string `protobuf:"bytes,2,rep,name=words,proto3" json:"words,omitempty"`
+	RequiresAllWords bool     `protobuf:"varint,3,opt,name=requires_all_words,json=requiresAllWords,proto3" json:"requires_all_words,omitempty"`
+	// The BM25 weight of each word, and the mean number of words of a row. They are those of the collection, and absent in a count.
+	Weights       []float32 `protobuf:"fixed32,4,rep,packed,name=weights,proto3" json:"weights,omitempty"`
+	MeanLength    float32   `protobuf:"fixed32,5,opt,name=mean_length,json=meanLength,proto3" json:"mean_length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TextQuery) Reset() {
+	*x = TextQuery{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TextQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TextQuery) ProtoMessage() {}
+
+func (x *TextQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TextQuery.ProtoReflect.Descriptor instead.
+func (*TextQuery) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TextQuery) GetIndexId() uint64 {
+	if x != nil {
+		return x.IndexId
+	}
+	return 0
+}
+
+func (x *TextQuery) GetWords() []string {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
+func (x *TextQuery) GetRequiresAllWords() bool {
+	if x != nil {
+		return x.RequiresAllWords
+	}
+	return false
+}
+
+func (x *TextQuery) GetWeights() []float32 {
+	if x != nil {
+		return x.Weights
+	}
+	return nil
+}
+
+func (x *TextQuery) GetMeanLength() float32 {
+	if x != nil {
+		return x.MeanLength
+	}
+	return 0
+}
+
+type TextStatisticsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Selection     *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	Text          *TextQuery             `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TextStatisticsRequest) Reset() {
+	*x = TextStatisticsRequest{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TextStatisticsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TextStatisticsRequest) ProtoMessage() {}
+
+func (x *TextStatisticsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TextStatisticsRequest.ProtoReflect.Descriptor instead.
+func (*TextStatisticsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TextStatisticsRequest) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *TextStatisticsRequest) GetText() *TextQuery {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+// TextStatisticsResponse describes the live rows of the covered shards. Large sums other than row_count are estimates.
+type TextStatisticsResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Coverage *Coverage              `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	RowCount uint64                 `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// The words of all rows together.
+	WordCount uint64 `protobuf:"varint,3,opt,name=word_count,json=wordCount,proto3" json:"word_count,omitempty"`
+	// match_counts[i] rows have words[i] of the request.
+	MatchCounts   []uint64 `protobuf:"varint,4,rep,packed,name=match_counts,json=matchCounts,proto3" json:"match_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TextStatisticsResponse) Reset() {
+	*x = TextStatisticsResponse{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TextStatisticsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TextStatisticsResponse) ProtoMessage() {}
+
+func (x *TextStatisticsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TextStatisticsResponse.ProtoReflect.Descriptor instead.
+func (*TextStatisticsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TextStatisticsResponse) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+func (x *TextStatisticsResponse) GetRowCount() uint64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *TextStatisticsResponse) GetWordCount() uint64 {
+	if x != nil {
+		return x.WordCount
+	}
+	return 0
+}
+
+func (x *TextStatisticsResponse) GetMatchCounts() []uint64 {
+	if x != nil {
+		return x.MatchCounts
+	}
+	return nil
+}
+
 type Hit struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -670,7 +886,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +898,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +911,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hit) GetKey() string {
@@ -783,7 +999,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +1011,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +1024,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SearchResponse) GetCoverage() *Coverage {
@@ -882,7 +1098,7 @@ type SearchCost struct {
 
 func (x *SearchCost) Reset() {
 	*x = SearchCost{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1110,7 @@ func (x *SearchCost) String() string {
 func (*SearchCost) ProtoMessage() {}
 
 func (x *SearchCost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1123,7 @@ func (x *SearchCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCost.ProtoReflect.Descriptor instead.
 func (*SearchCost) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SearchCost) GetMethod() SearchMethod {
@@ -966,7 +1182,7 @@ type SearchCall struct {
 
 func (x *SearchCall) Reset() {
 	*x = SearchCall{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1194,7 @@ func (x *SearchCall) String() string {
 func (*SearchCall) ProtoMessage() {}
 
 func (x *SearchCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1207,7 @@ func (x *SearchCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCall.ProtoReflect.Descriptor instead.
 func (*SearchCall) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SearchCall) GetId() uint64 {
@@ -1024,7 +1240,7 @@ type SearchCalls struct {
 
 func (x *SearchCalls) Reset() {
 	*x = SearchCalls{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1252,7 @@ func (x *SearchCalls) String() string {
 func (*SearchCalls) ProtoMessage() {}
 
 func (x *SearchCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1265,7 @@ func (x *SearchCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCalls.ProtoReflect.Descriptor instead.
 func (*SearchCalls) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SearchCalls) GetCalls() []*SearchCall {
@@ -1073,7 +1289,7 @@ type SearchResult struct {
 
 func (x *SearchResult) Reset() {
 	*x = SearchResult{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1301,7 @@ func (x *SearchResult) String() string {
 func (*SearchResult) ProtoMessage() {}
 
 func (x *SearchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1314,7 @@ func (x *SearchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
 func (*SearchResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SearchResult) GetId() uint64 {
@@ -1138,7 +1354,7 @@ type SearchResults struct {
 
 func (x *SearchResults) Reset() {
 	*x = SearchResults{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1366,7 @@ func (x *SearchResults) String() string {
 func (*SearchResults) ProtoMessage() {}
 
 func (x *SearchResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1379,7 @@ func (x *SearchResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResults.ProtoReflect.Descriptor instead.
 func (*SearchResults) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SearchResults) GetResults() []*SearchResult {
@@ -1186,7 +1402,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1414,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1427,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRequest) GetSelection() *Selection {
@@ -1265,7 +1481,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1493,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1506,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Row) GetKey() string {
@@ -1340,7 +1556,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1568,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1581,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetResponse) GetCoverage() *Coverage {
@@ -1402,7 +1618,7 @@ type ScanCursor struct {
 
 func (x *ScanCursor) Reset() {
 	*x = ScanCursor{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1630,7 @@ func (x *ScanCursor) String() string {
 func (*ScanCursor) ProtoMessage() {}
 
 func (x *ScanCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1643,7 @@ func (x *ScanCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanCursor.ProtoReflect.Descriptor instead.
 func (*ScanCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanCursor) GetShard() uint32 {
@@ -1472,7 +1688,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1700,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1713,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanRequest) GetSelection() *Selection {
@@ -1570,7 +1786,7 @@ type ScanOrder struct {
 
 func (x *ScanOrder) Reset() {
 	*x = ScanOrder{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1798,7 @@ func (x *ScanOrder) String() string {
 func (*ScanOrder) ProtoMessage() {}
 
 func (x *ScanOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1811,7 @@ func (x *ScanOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanOrder.ProtoReflect.Descriptor instead.
 func (*ScanOrder) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanOrder) GetAttribute() string {
@@ -1640,7 +1856,7 @@ type OrderedPage struct {
 
 func (x *OrderedPage) Reset() {
 	*x = OrderedPage{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1868,7 @@ func (x *OrderedPage) String() string {
 func (*OrderedPage) ProtoMessage() {}
 
 func (x *OrderedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1881,7 @@ func (x *OrderedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedPage.ProtoReflect.Descriptor instead.
 func (*OrderedPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OrderedPage) GetRows() []*Row {
@@ -1703,7 +1919,7 @@ type ShardPage struct {
 
 func (x *ShardPage) Reset() {
 	*x = ShardPage{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1931,7 @@ func (x *ShardPage) String() string {
 func (*ShardPage) ProtoMessage() {}
 
 func (x *ShardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1944,7 @@ func (x *ShardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPage.ProtoReflect.Descriptor instead.
 func (*ShardPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardPage) GetRows() []*Row {
@@ -1764,7 +1980,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1992,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +2005,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanResponse) GetCoverage() *Coverage {
@@ -1817,6 +2033,7 @@ type CountRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Selection *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
 	Filter    string                 `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	Text      *TextQuery             `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
 	Facets    []string               `protobuf:"bytes,40,rep,name=facets,proto3" json:"facets,omitempty"`
 	// Each facet has at least its facet_limit most frequent values, and further ones up to about facet_size bytes.
 	FacetLimit    uint32 `protobuf:"varint,41,opt,name=facet_limit,json=facetLimit,proto3" json:"facet_limit,omitempty"`
@@ -1827,7 +2044,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +2056,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +2069,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CountRequest) GetSelection() *Selection {
@@ -1867,6 +2084,13 @@ func (x *CountRequest) GetFilter() string {
 		return x.Filter
 	}
 	return ""
+}
+
+func (x *CountRequest) GetText() *TextQuery {
+	if x != nil {
+		return x.Text
+	}
+	return nil
 }
 
 func (x *CountRequest) GetFacets() []string {
@@ -1903,7 +2127,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2139,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2152,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountResponse) GetCoverage() *Coverage {
@@ -1968,7 +2192,7 @@ type FacetCounts struct {
 
 func (x *FacetCounts) Reset() {
 	*x = FacetCounts{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2204,7 @@ func (x *FacetCounts) String() string {
 func (*FacetCounts) ProtoMessage() {}
 
 func (x *FacetCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2217,7 @@ func (x *FacetCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetCounts.ProtoReflect.Descriptor instead.
 func (*FacetCounts) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FacetCounts) GetTerms() [][]byte {
@@ -2034,7 +2258,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2270,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2283,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetStatusRequest) GetCollectionId() uint64 {
@@ -2088,14 +2312,16 @@ type ShardStatus struct {
 	// Why the latest load or handoff failed. Empty if it succeeded.
 	LoadError string `protobuf:"bytes,11,opt,name=load_error,json=loadError,proto3" json:"load_error,omitempty"`
 	// Every write that was acknowledged this long ago is applied. Absent until the shard has caught up once.
-	StalenessNs   *int64 `protobuf:"varint,15,opt,name=staleness_ns,json=stalenessNs,proto3,oneof" json:"staleness_ns,omitempty"`
+	StalenessNs *int64 `protobuf:"varint,15,opt,name=staleness_ns,json=stalenessNs,proto3,oneof" json:"staleness_ns,omitempty"`
+	// The ID of the collection's text index if that has been built for the shard, and otherwise zero.
+	TextIndexId   uint64 `protobuf:"fixed64,30,opt,name=text_index_id,json=textIndexId,proto3" json:"text_index_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2333,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2346,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardStatus) GetCollectionId() uint64 {
@@ -2207,6 +2433,13 @@ func (x *ShardStatus) GetStalenessNs() int64 {
 	return 0
 }
 
+func (x *ShardStatus) GetTextIndexId() uint64 {
+	if x != nil {
+		return x.TextIndexId
+	}
+	return 0
+}
+
 type GetStatusResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []*ShardStatus         `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -2221,7 +2454,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2466,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2479,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStatusResponse) GetShards() []*ShardStatus {
@@ -2298,7 +2531,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2543,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2556,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *IndexStatus) GetCollectionId() uint64 {
@@ -2385,7 +2618,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2630,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2643,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LocateKeyRequest) GetCollectionId() uint64 {
@@ -2445,7 +2678,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2690,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2703,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LocateKeyResponse) GetStatus() *ShardStatus {
@@ -2517,7 +2750,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2762,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2775,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExportShardRequest) GetSelection() *Selection {
@@ -2563,7 +2796,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2808,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2821,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExportShardResponse) GetAppliedPosition() uint64 {
@@ -2613,7 +2846,7 @@ type GetLoadRequest struct {
 
 func (x *GetLoadRequest) Reset() {
 	*x = GetLoadRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2858,7 @@ func (x *GetLoadRequest) String() string {
 func (*GetLoadRequest) ProtoMessage() {}
 
 func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2871,7 @@ func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadRequest.ProtoReflect.Descriptor instead.
 func (*GetLoadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{35}
 }
 
 type GetLoadResponse struct {
@@ -2657,7 +2890,7 @@ type GetLoadResponse struct {
 
 func (x *GetLoadResponse) Reset() {
 	*x = GetLoadResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2902,7 @@ func (x *GetLoadResponse) String() string {
 func (*GetLoadResponse) ProtoMessage() {}
 
 func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2915,7 @@ func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadResponse.ProtoReflect.Descriptor instead.
 func (*GetLoadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetLoadResponse) GetCoreTimeNs() int64 {
@@ -2746,7 +2979,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\vlacks_lists\x18\x04 \x01(\bR\n" +
 	"lacksLists\x12\x15\n" +
 	"\x06lag_ms\x18\x05 \x01(\rR\x05lagMs\x123\n" +
-	"\tprobe_set\x18\x06 \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSet\"\xef\x04\n" +
+	"\tprobe_set\x18\x06 \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSet\"\x9c\x05\n" +
 	"\rSearchRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x13\n" +
@@ -2765,13 +2998,30 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x0eearlier_top_ks\x18\r \x03(\rR\fearlierTopKs\x12#\n" +
 	"\ris_background\x18\x14 \x01(\bR\fisBackground\x12\x10\n" +
 	"\x03key\x18\x15 \x01(\tR\x03key\x12#\n" +
-	"\rpacked_vector\x18\x16 \x01(\fR\fpackedVector\x125\n" +
+	"\rpacked_vector\x18\x16 \x01(\fR\fpackedVector\x12+\n" +
+	"\x04text\x18\x1e \x01(\v2\x17.veclog.query.TextQueryR\x04text\x125\n" +
 	"\treranking\x18( \x01(\v2\x17.veclog.query.RerankingR\trerankingB\x0f\n" +
 	"\r_max_distance\"m\n" +
 	"\tReranking\x12\x17\n" +
 	"\arank_by\x18\x01 \x01(\tR\x06rankBy\x12\x1b\n" +
 	"\thit_count\x18\x02 \x01(\rR\bhitCount\x12*\n" +
-	"\x11ranks_all_matches\x18\x03 \x01(\bR\x0franksAllMatches\"\xfd\x01\n" +
+	"\x11ranks_all_matches\x18\x03 \x01(\bR\x0franksAllMatches\"\xa5\x01\n" +
+	"\tTextQuery\x12\x19\n" +
+	"\bindex_id\x18\x01 \x01(\x06R\aindexId\x12\x14\n" +
+	"\x05words\x18\x02 \x03(\tR\x05words\x12,\n" +
+	"\x12requires_all_words\x18\x03 \x01(\bR\x10requiresAllWords\x12\x18\n" +
+	"\aweights\x18\x04 \x03(\x02R\aweights\x12\x1f\n" +
+	"\vmean_length\x18\x05 \x01(\x02R\n" +
+	"meanLength\"{\n" +
+	"\x15TextStatisticsRequest\x125\n" +
+	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12+\n" +
+	"\x04text\x18\x02 \x01(\v2\x17.veclog.query.TextQueryR\x04text\"\xab\x01\n" +
+	"\x16TextStatisticsResponse\x122\n" +
+	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12\x1b\n" +
+	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x1d\n" +
+	"\n" +
+	"word_count\x18\x03 \x01(\x04R\twordCount\x12!\n" +
+	"\fmatch_counts\x18\x04 \x03(\x04R\vmatchCounts\"\xfd\x01\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\bdistance\x18\x02 \x01(\x02R\bdistance\x12\x1e\n" +
@@ -2871,10 +3121,11 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\fScanResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12-\n" +
 	"\x05pages\x18\x02 \x03(\v2\x17.veclog.query.ShardPageR\x05pages\x12<\n" +
-	"\fordered_page\x18( \x01(\v2\x19.veclog.query.OrderedPageR\vorderedPage\"\xb5\x01\n" +
+	"\fordered_page\x18( \x01(\v2\x19.veclog.query.OrderedPageR\vorderedPage\"\xe2\x01\n" +
 	"\fCountRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
-	"\x06filter\x18\x02 \x01(\tR\x06filter\x12\x16\n" +
+	"\x06filter\x18\x02 \x01(\tR\x06filter\x12+\n" +
+	"\x04text\x18\x1e \x01(\v2\x17.veclog.query.TextQueryR\x04text\x12\x16\n" +
 	"\x06facets\x18( \x03(\tR\x06facets\x12\x1f\n" +
 	"\vfacet_limit\x18) \x01(\rR\n" +
 	"facetLimit\x12\x1d\n" +
@@ -2891,7 +3142,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x15max_omitted_row_count\x18\x03 \x01(\x04R\x12maxOmittedRowCount\x12#\n" +
 	"\rcomplete_size\x18\x04 \x01(\x04R\fcompleteSize\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xa6\x03\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xca\x03\n" +
 	"\vShardStatus\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x19\n" +
@@ -2908,7 +3159,8 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	" \x01(\x04R\fspilledBytes\x12\x1d\n" +
 	"\n" +
 	"load_error\x18\v \x01(\tR\tloadError\x12&\n" +
-	"\fstaleness_ns\x18\x0f \x01(\x03H\x00R\vstalenessNs\x88\x01\x01B\x0f\n" +
+	"\fstaleness_ns\x18\x0f \x01(\x03H\x00R\vstalenessNs\x88\x01\x01\x12\"\n" +
+	"\rtext_index_id\x18\x1e \x01(\x06R\vtextIndexIdB\x0f\n" +
 	"\r_staleness_ns\"\xc2\x02\n" +
 	"\x11GetStatusResponse\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.veclog.query.ShardStatusR\x06shards\x12\x1f\n" +
@@ -2954,7 +3206,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x11is_building_lists\x18\x04 \x01(\bR\x0fisBuildingLists\x1a=\n" +
 	"\x0fRunTimesNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*\xe1\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*\xf9\x01\n" +
 	"\fSearchMethod\x12\x1d\n" +
 	"\x19SEARCH_METHOD_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12SEARCH_METHOD_SCAN\x10\x01\x12#\n" +
@@ -2962,12 +3214,14 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	" SEARCH_METHOD_SCAN_WITHOUT_LISTS\x10\x03\x12\x17\n" +
 	"\x13SEARCH_METHOD_LISTS\x10\x04\x12\x19\n" +
 	"\x15SEARCH_METHOD_MATCHES\x10\x05\x12\x1b\n" +
-	"\x17SEARCH_METHOD_FULL_PASS\x10\x062\x91\x05\n" +
+	"\x17SEARCH_METHOD_FULL_PASS\x10\x06\x12\x16\n" +
+	"\x12SEARCH_METHOD_TEXT\x10\a2\xf1\x05\n" +
 	"\x05Query\x12C\n" +
 	"\x06Search\x12\x1b.veclog.query.SearchRequest\x1a\x1c.veclog.query.SearchResponse\x12L\n" +
 	"\x0eStreamSearches\x12\x19.veclog.query.SearchCalls\x1a\x1b.veclog.query.SearchResults(\x010\x01\x12:\n" +
 	"\x03Get\x12\x18.veclog.query.GetRequest\x1a\x19.veclog.query.GetResponse\x12@\n" +
-	"\x05Count\x12\x1a.veclog.query.CountRequest\x1a\x1b.veclog.query.CountResponse\x12=\n" +
+	"\x05Count\x12\x1a.veclog.query.CountRequest\x1a\x1b.veclog.query.CountResponse\x12^\n" +
+	"\x11GetTextStatistics\x12#.veclog.query.TextStatisticsRequest\x1a$.veclog.query.TextStatisticsResponse\x12=\n" +
 	"\x04Scan\x12\x19.veclog.query.ScanRequest\x1a\x1a.veclog.query.ScanResponse\x12T\n" +
 	"\vExportShard\x12 .veclog.query.ExportShardRequest\x1a!.veclog.query.ExportShardResponse0\x01\x12L\n" +
 	"\tGetStatus\x12\x1e.veclog.query.GetStatusRequest\x1a\x1f.veclog.query.GetStatusResponse\x12L\n" +
@@ -2987,105 +3241,115 @@ func file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_querypb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
-	(SearchMethod)(0),           // 0: veclog.query.SearchMethod
-	(*Selection)(nil),           // 1: veclog.query.Selection
-	(*ProbeSet)(nil),            // 2: veclog.query.ProbeSet
-	(*Coverage)(nil),            // 3: veclog.query.Coverage
-	(*SearchRequest)(nil),       // 4: veclog.query.SearchRequest
-	(*Reranking)(nil),           // 5: veclog.query.Reranking
-	(*Hit)(nil),                 // 6: veclog.query.Hit
-	(*SearchResponse)(nil),      // 7: veclog.query.SearchResponse
-	(*SearchCost)(nil),          // 8: veclog.query.SearchCost
-	(*SearchCall)(nil),          // 9: veclog.query.SearchCall
-	(*SearchCalls)(nil),         // 10: veclog.query.SearchCalls
-	(*SearchResult)(nil),        // 11: veclog.query.SearchResult
-	(*SearchResults)(nil),       // 12: veclog.query.SearchResults
-	(*GetRequest)(nil),          // 13: veclog.query.GetRequest
-	(*Row)(nil),                 // 14: veclog.query.Row
-	(*GetResponse)(nil),         // 15: veclog.query.GetResponse
-	(*ScanCursor)(nil),          // 16: veclog.query.ScanCursor
-	(*ScanRequest)(nil),         // 17: veclog.query.ScanRequest
-	(*ScanOrder)(nil),           // 18: veclog.query.ScanOrder
-	(*OrderedPage)(nil),         // 19: veclog.query.OrderedPage
-	(*ShardPage)(nil),           // 20: veclog.query.ShardPage
-	(*ScanResponse)(nil),        // 21: veclog.query.ScanResponse
-	(*CountRequest)(nil),        // 22: veclog.query.CountRequest
-	(*CountResponse)(nil),       // 23: veclog.query.CountResponse
-	(*FacetCounts)(nil),         // 24: veclog.query.FacetCounts
-	(*GetStatusRequest)(nil),    // 25: veclog.query.GetStatusRequest
-	(*ShardStatus)(nil),         // 26: veclog.query.ShardStatus
-	(*GetStatusResponse)(nil),   // 27: veclog.query.GetStatusResponse
-	(*IndexStatus)(nil),         // 28: veclog.query.IndexStatus
-	(*LocateKeyRequest)(nil),    // 29: veclog.query.LocateKeyRequest
-	(*LocateKeyResponse)(nil),   // 30: veclog.query.LocateKeyResponse
-	(*ExportShardRequest)(nil),  // 31: veclog.query.ExportShardRequest
-	(*ExportShardResponse)(nil), // 32: veclog.query.ExportShardResponse
-	(*GetLoadRequest)(nil),      // 33: veclog.query.GetLoadRequest
-	(*GetLoadResponse)(nil),     // 34: veclog.query.GetLoadResponse
-	nil,                         // 35: veclog.query.GetStatusResponse.TermIndexErrorsEntry
-	nil,                         // 36: veclog.query.GetLoadResponse.RunTimesNsEntry
+	(SearchMethod)(0),              // 0: veclog.query.SearchMethod
+	(*Selection)(nil),              // 1: veclog.query.Selection
+	(*ProbeSet)(nil),               // 2: veclog.query.ProbeSet
+	(*Coverage)(nil),               // 3: veclog.query.Coverage
+	(*SearchRequest)(nil),          // 4: veclog.query.SearchRequest
+	(*Reranking)(nil),              // 5: veclog.query.Reranking
+	(*TextQuery)(nil),              // 6: veclog.query.TextQuery
+	(*TextStatisticsRequest)(nil),  // 7: veclog.query.TextStatisticsRequest
+	(*TextStatisticsResponse)(nil), // 8: veclog.query.TextStatisticsResponse
+	(*Hit)(nil),                    // 9: veclog.query.Hit
+	(*SearchResponse)(nil),         // 10: veclog.query.SearchResponse
+	(*SearchCost)(nil),             // 11: veclog.query.SearchCost
+	(*SearchCall)(nil),             // 12: veclog.query.SearchCall
+	(*SearchCalls)(nil),            // 13: veclog.query.SearchCalls
+	(*SearchResult)(nil),           // 14: veclog.query.SearchResult
+	(*SearchResults)(nil),          // 15: veclog.query.SearchResults
+	(*GetRequest)(nil),             // 16: veclog.query.GetRequest
+	(*Row)(nil),                    // 17: veclog.query.Row
+	(*GetResponse)(nil),            // 18: veclog.query.GetResponse
+	(*ScanCursor)(nil),             // 19: veclog.query.ScanCursor
+	(*ScanRequest)(nil),            // 20: veclog.query.ScanRequest
+	(*ScanOrder)(nil),              // 21: veclog.query.ScanOrder
+	(*OrderedPage)(nil),            // 22: veclog.query.OrderedPage
+	(*ShardPage)(nil),              // 23: veclog.query.ShardPage
+	(*ScanResponse)(nil),           // 24: veclog.query.ScanResponse
+	(*CountRequest)(nil),           // 25: veclog.query.CountRequest
+	(*CountResponse)(nil),          // 26: veclog.query.CountResponse
+	(*FacetCounts)(nil),            // 27: veclog.query.FacetCounts
+	(*GetStatusRequest)(nil),       // 28: veclog.query.GetStatusRequest
+	(*ShardStatus)(nil),            // 29: veclog.query.ShardStatus
+	(*GetStatusResponse)(nil),      // 30: veclog.query.GetStatusResponse
+	(*IndexStatus)(nil),            // 31: veclog.query.IndexStatus
+	(*LocateKeyRequest)(nil),       // 32: veclog.query.LocateKeyRequest
+	(*LocateKeyResponse)(nil),      // 33: veclog.query.LocateKeyResponse
+	(*ExportShardRequest)(nil),     // 34: veclog.query.ExportShardRequest
+	(*ExportShardResponse)(nil),    // 35: veclog.query.ExportShardResponse
+	(*GetLoadRequest)(nil),         // 36: veclog.query.GetLoadRequest
+	(*GetLoadResponse)(nil),        // 37: veclog.query.GetLoadResponse
+	nil,                            // 38: veclog.query.GetStatusResponse.TermIndexErrorsEntry
+	nil,                            // 39: veclog.query.GetLoadResponse.RunTimesNsEntry
 }
 var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	2,  // 0: veclog.query.Selection.probe_set:type_name -> veclog.query.ProbeSet
 	2,  // 1: veclog.query.Coverage.probe_set:type_name -> veclog.query.ProbeSet
 	1,  // 2: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
-	5,  // 3: veclog.query.SearchRequest.reranking:type_name -> veclog.query.Reranking
-	3,  // 4: veclog.query.SearchResponse.coverage:type_name -> veclog.query.Coverage
-	6,  // 5: veclog.query.SearchResponse.hits:type_name -> veclog.query.Hit
-	8,  // 6: veclog.query.SearchResponse.cost:type_name -> veclog.query.SearchCost
-	0,  // 7: veclog.query.SearchCost.method:type_name -> veclog.query.SearchMethod
-	4,  // 8: veclog.query.SearchCall.request:type_name -> veclog.query.SearchRequest
-	9,  // 9: veclog.query.SearchCalls.calls:type_name -> veclog.query.SearchCall
-	7,  // 10: veclog.query.SearchResult.response:type_name -> veclog.query.SearchResponse
-	11, // 11: veclog.query.SearchResults.results:type_name -> veclog.query.SearchResult
-	1,  // 12: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
-	3,  // 13: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
-	14, // 14: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
-	14, // 15: veclog.query.GetResponse.tombstones:type_name -> veclog.query.Row
-	1,  // 16: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
-	16, // 17: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
-	18, // 18: veclog.query.ScanRequest.order:type_name -> veclog.query.ScanOrder
-	14, // 19: veclog.query.OrderedPage.rows:type_name -> veclog.query.Row
-	14, // 20: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
-	16, // 21: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
-	3,  // 22: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
-	20, // 23: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
-	19, // 24: veclog.query.ScanResponse.ordered_page:type_name -> veclog.query.OrderedPage
-	1,  // 25: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
-	3,  // 26: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
-	24, // 27: veclog.query.CountResponse.facets:type_name -> veclog.query.FacetCounts
-	26, // 28: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
-	28, // 29: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
-	35, // 30: veclog.query.GetStatusResponse.term_index_errors:type_name -> veclog.query.GetStatusResponse.TermIndexErrorsEntry
-	26, // 31: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
-	1,  // 32: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
-	14, // 33: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
-	36, // 34: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
-	4,  // 35: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	10, // 36: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
-	13, // 37: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	22, // 38: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	17, // 39: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
-	31, // 40: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
-	25, // 41: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	29, // 42: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	33, // 43: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
-	7,  // 44: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	12, // 45: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
-	15, // 46: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	23, // 47: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	21, // 48: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
-	32, // 49: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
-	27, // 50: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	30, // 51: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	34, // 52: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
-	44, // [44:53] is the sub-list for method output_type
-	35, // [35:44] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	6,  // 3: veclog.query.SearchRequest.text:type_name -> veclog.query.TextQuery
+	5,  // 4: veclog.query.SearchRequest.reranking:type_name -> veclog.query.Reranking
+	1,  // 5: veclog.query.TextStatisticsRequest.selection:type_name -> veclog.query.Selection
+	6,  // 6: veclog.query.TextStatisticsRequest.text:type_name -> veclog.query.TextQuery
+	3,  // 7: veclog.query.TextStatisticsResponse.coverage:type_name -> veclog.query.Coverage
+	3,  // 8: veclog.query.SearchResponse.coverage:type_name -> veclog.query.Coverage
+	9,  // 9: veclog.query.SearchResponse.hits:type_name -> veclog.query.Hit
+	11, // 10: veclog.query.SearchResponse.cost:type_name -> veclog.query.SearchCost
+	0,  // 11: veclog.query.SearchCost.method:type_name -> veclog.query.SearchMethod
+	4,  // 12: veclog.query.SearchCall.request:type_name -> veclog.query.SearchRequest
+	12, // 13: veclog.query.SearchCalls.calls:type_name -> veclog.query.SearchCall
+	10, // 14: veclog.query.SearchResult.response:type_name -> veclog.query.SearchResponse
+	14, // 15: veclog.query.SearchResults.results:type_name -> veclog.query.SearchResult
+	1,  // 16: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
+	3,  // 17: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
+	17, // 18: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
+	17, // 19: veclog.query.GetResponse.tombstones:type_name -> veclog.query.Row
+	1,  // 20: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
+	19, // 21: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
+	21, // 22: veclog.query.ScanRequest.order:type_name -> veclog.query.ScanOrder
+	17, // 23: veclog.query.OrderedPage.rows:type_name -> veclog.query.Row
+	17, // 24: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
+	19, // 25: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
+	3,  // 26: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
+	23, // 27: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
+	22, // 28: veclog.query.ScanResponse.ordered_page:type_name -> veclog.query.OrderedPage
+	1,  // 29: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
+	6,  // 30: veclog.query.CountRequest.text:type_name -> veclog.query.TextQuery
+	3,  // 31: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
+	27, // 32: veclog.query.CountResponse.facets:type_name -> veclog.query.FacetCounts
+	29, // 33: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
+	31, // 34: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
+	38, // 35: veclog.query.GetStatusResponse.term_index_errors:type_name -> veclog.query.GetStatusResponse.TermIndexErrorsEntry
+	29, // 36: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
+	1,  // 37: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
+	17, // 38: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
+	39, // 39: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
+	4,  // 40: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	13, // 41: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
+	16, // 42: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	25, // 43: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	7,  // 44: veclog.query.Query.GetTextStatistics:input_type -> veclog.query.TextStatisticsRequest
+	20, // 45: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
+	34, // 46: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	28, // 47: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	32, // 48: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	36, // 49: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
+	10, // 50: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	15, // 51: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
+	18, // 52: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	26, // 53: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	8,  // 54: veclog.query.Query.GetTextStatistics:output_type -> veclog.query.TextStatisticsResponse
+	24, // 55: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
+	35, // 56: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	30, // 57: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	33, // 58: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	37, // 59: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
+	50, // [50:60] is the sub-list for method output_type
+	40, // [40:50] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_querypb_query_proto_init() }
@@ -3094,14 +3358,14 @@ func file_internal_cluster_rpc_querypb_query_proto_init() {
 		return
 	}
 	file_internal_cluster_rpc_querypb_query_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_cluster_rpc_querypb_query_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_cluster_rpc_querypb_query_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_querypb_query_proto_rawDesc), len(file_internal_cluster_rpc_querypb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

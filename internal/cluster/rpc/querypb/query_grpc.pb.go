@@ -19,15 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Query_Search_FullMethodName         = "/veclog.query.Query/Search"
-	Query_StreamSearches_FullMethodName = "/veclog.query.Query/StreamSearches"
-	Query_Get_FullMethodName            = "/veclog.query.Query/Get"
-	Query_Count_FullMethodName          = "/veclog.query.Query/Count"
-	Query_Scan_FullMethodName           = "/veclog.query.Query/Scan"
-	Query_ExportShard_FullMethodName    = "/veclog.query.Query/ExportShard"
-	Query_GetStatus_FullMethodName      = "/veclog.query.Query/GetStatus"
-	Query_LocateKey_FullMethodName      = "/veclog.query.Query/LocateKey"
-	Query_GetLoad_FullMethodName        = "/veclog.query.Query/GetLoad"
+	Query_Search_FullMethodName            = "/veclog.query.Query/Search"
+	Query_StreamSearches_FullMethodName    = "/veclog.query.Query/StreamSearches"
+	Query_Get_FullMethodName               = "/veclog.query.Query/Get"
+	Query_Count_FullMethodName             = "/veclog.query.Query/Count"
+	Query_GetTextStatistics_FullMethodName = "/veclog.query.Query/GetTextStatistics"
+	Query_Scan_FullMethodName              = "/veclog.query.Query/Scan"
+	Query_ExportShard_FullMethodName       = "/veclog.query.Query/ExportShard"
+	Query_GetStatus_FullMethodName         = "/veclog.query.Query/GetStatus"
+	Query_LocateKey_FullMethodName         = "/veclog.query.Query/LocateKey"
+	Query_GetLoad_FullMethodName           = "/veclog.query.Query/GetLoad"
 )
 
 // QueryClient is the client API for Query service.
@@ -41,6 +42,8 @@ type QueryClient interface {
 	StreamSearches(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SearchCalls, SearchResults], error)
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// Returns the sums from which a gateway computes the weights of a TextQuery. It requires feature version 5.
+	GetTextStatistics(ctx context.Context, in *TextStatisticsRequest, opts ...grpc.CallOption) (*TextStatisticsResponse, error)
 	// Returns the next rows of the selected shards in the order of ScanCursor.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// Streams the live rows of the one selected shard, or fails with UNAVAILABLE if no view qualifies.
@@ -98,6 +101,16 @@ func (c *queryClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CountResponse)
 	err := c.cc.Invoke(ctx, Query_Count_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *queryClient) GetTextStatistics(ctx context.Context, in *TextStatisticsRequest, opts ...grpc.CallOption) (*TextStatisticsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TextStatisticsResponse)
+	err := c.cc.Invoke(ctx, Query_GetTextStatistics_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -174,6 +187,8 @@ type QueryServer interface {
 	StreamSearches(grpc.BidiStreamingServer[SearchCalls, SearchResults]) error
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// Returns the sums from which a gateway computes the weights of a TextQuery. It requires feature version 5.
+	GetTextStatistics(context.Context, *TextStatisticsRequest) (*TextStatisticsResponse, error)
 	// Returns the next rows of the selected shards in the order of ScanCursor.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// Streams the live rows of the one selected shard, or fails with UNAVAILABLE if no view qualifies.
@@ -205,6 +220,9 @@ func (UnimplementedQueryServer) Get(context.Context, *GetRequest) (*GetResponse,
 }
 func (UnimplementedQueryServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedQueryServer) GetTextStatistics(context.Context, *TextStatisticsRequest) (*TextStatisticsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTextStatistics not implemented")
 }
 func (UnimplementedQueryServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
@@ -299,6 +317,24 @@ func _Query_Count_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(QueryServer).Count(ctx, req.(*CountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Query_GetTextStatistics_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TextStatisticsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QueryServer).GetTextStatistics(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Query_GetTextStatistics_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QueryServer).GetTextStatistics(ctx, req.(*TextStatisticsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -404,6 +440,10 @@ var Query_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _Query_Count_Handler,
+		},
+		{
+			MethodName: "GetTextStatistics",
+			Handler:    _Query_GetTextStatistics_Handler,
 		},
 		{
 			MethodName: "Scan",
