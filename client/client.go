@@ -49,6 +49,8 @@ type Config struct {
 	TLS *tls.Config
 	// APIKey is sent as a bearer token. Without TLS, every address must be a loopback address.
 	APIKey string
+	// MirrorProducerID is set only by `veclog mirror`. It replaces the random ID under which the Client numbers its writes.
+	MirrorProducerID [16]byte
 
 	// dialOptions lets a test connect without sockets, and so on a fake clock.
 	dialOptions []grpc.DialOption
@@ -89,9 +91,11 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	ownProducer := producer.New()
+	ownProducer.ID = cmp.Or(config.MirrorProducerID, ownProducer.ID)
 	return &Client{
 		timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, readClocks: clock.Now,
-		producer: &fencedProducer{Producer: producer.New()},
+		producer: &fencedProducer{Producer: ownProducer},
 	}, nil
 }
 

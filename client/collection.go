@@ -44,6 +44,8 @@ type Collection struct {
 	TombstoneRetention time.Duration
 	// ID changes when a collection is created again under the same name.
 	ID string
+	// WriteState is ignored by CreateCollection.
+	WriteState WriteState
 }
 
 // Shard is the placement and progress of one shard.
@@ -183,6 +185,7 @@ func decodeCollection(collection *veclogv1.Collection) Collection {
 		LogGroupCount:  int(collection.GetLogGroupCount()),
 		ID:             collection.GetId(),
 		AttributeTypes: collection.GetAttributeTypes(),
+		WriteState:     decodeWriteState(collection.GetWriteState()),
 
 		TombstoneRetention: collection.GetTombstoneRetention().AsDuration(),
 	}

@@ -29,6 +29,8 @@ http:
     - {selector: veclog.v1.Veclog.CreateIndex, post: "/v1/collections/{collection}/index", body: "*"}
     - {selector: veclog.v1.Veclog.DescribeIndex, get: "/v1/collections/{collection}/index"}
     - {selector: veclog.v1.Veclog.DropIndex, delete: "/v1/collections/{collection}/index"}
+    - {selector: veclog.v1.Veclog.SetWriteState, post: "/v1/collections/{collection}/write-state", body: "*"}
+    - {selector: veclog.v1.Veclog.RecordMirrorCheckpoint, post: "/v1/collections/{collection}/mirror-checkpoint", body: "*"}
     - {selector: veclog.v1.Veclog.DrainNode, post: "/v1/nodes/{node}/drain", body: "*"}
     - {selector: veclog.v1.Veclog.UndropCollection, post: "/v1/collections/{name}/undrop", body: "*"}
     - {selector: veclog.v1.Veclog.CreateSnapshot, post: "/v1/collections/{collection}/snapshots", body: "*"}

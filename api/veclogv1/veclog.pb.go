@@ -24,6 +24,328 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// WriteState describes which writers a collection accepts. In every mode, a retry of a committed write keeps its outcome.
+type WriteState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "writable"; "standby", which accepts only its mirror; "fenced", which refuses writes retryably during a switch;
+	// or "retired", after the switch.
+	Mode string `protobuf:"bytes,1,opt,name=mode,proto3" json:"mode,omitempty"`
+	// Increases with each change. It is 0 before the first.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The name and the ID of a standby's source, or of the successor of a fenced or retired collection. It may be in another cluster.
+	Peer   string `protobuf:"bytes,3,opt,name=peer,proto3" json:"peer,omitempty"`
+	PeerId string `protobuf:"bytes,4,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
+	// The call that has set mode is running or has failed, so some shards may still have the previous mode.
+	IsPending     bool `protobuf:"varint,5,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteState) Reset() {
+	*x = WriteState{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteState) ProtoMessage() {}
+
+func (x *WriteState) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteState.ProtoReflect.Descriptor instead.
+func (*WriteState) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *WriteState) GetMode() string {
+	if x != nil {
+		return x.Mode
+	}
+	return ""
+}
+
+func (x *WriteState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WriteState) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *WriteState) GetPeerId() string {
+	if x != nil {
+		return x.PeerId
+	}
+	return ""
+}
+
+func (x *WriteState) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+type SetWriteStateRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// As in WriteState. "writable" promotes the collection, and "standby" demotes it.
+	Mode string `protobuf:"bytes,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	// Lets a retired collection accept writes again, although it lacks those of its successor.
+	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// With "writable": an alias that is set to the collection in the same step.
+	Alias string `protobuf:"bytes,4,opt,name=alias,proto3" json:"alias,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection has this ID.
+	ExpectedId string `protobuf:"bytes,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// If set, another epoch is a conflict.
+	ExpectedEpoch *uint64 `protobuf:"varint,6,opt,name=expected_epoch,json=expectedEpoch,proto3,oneof" json:"expected_epoch,omitempty"`
+	// As in WriteState. "fenced" and "retired" need both.
+	Peer   string `protobuf:"bytes,7,opt,name=peer,proto3" json:"peer,omitempty"`
+	PeerId string `protobuf:"bytes,8,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
+	// With "standby": the Producer.id of its only writer, which is "\xffmirror\xff" and 8 random bytes. The versions of
+	// that producer's rows are stored without a comparison.
+	MirrorProducerId []byte `protobuf:"bytes,9,opt,name=mirror_producer_id,json=mirrorProducerId,proto3" json:"mirror_producer_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SetWriteStateRequest) Reset() {
+	*x = SetWriteStateRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetWriteStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetWriteStateRequest) ProtoMessage() {}
+
+func (x *SetWriteStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetWriteStateRequest.ProtoReflect.Descriptor instead.
+func (*SetWriteStateRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SetWriteStateRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *SetWriteStateRequest) GetMode() string {
+	if x != nil {
+		return x.Mode
+	}
+	return ""
+}
+
+func (x *SetWriteStateRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *SetWriteStateRequest) GetAlias() string {
+	if x != nil {
+		return x.Alias
+	}
+	return ""
+}
+
+func (x *SetWriteStateRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
+func (x *SetWriteStateRequest) GetExpectedEpoch() uint64 {
+	if x != nil && x.ExpectedEpoch != nil {
+		return *x.ExpectedEpoch
+	}
+	return 0
+}
+
+func (x *SetWriteStateRequest) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *SetWriteStateRequest) GetPeerId() string {
+	if x != nil {
+		return x.PeerId
+	}
+	return ""
+}
+
+func (x *SetWriteStateRequest) GetMirrorProducerId() []byte {
+	if x != nil {
+		return x.MirrorProducerId
+	}
+	return nil
+}
+
+type MirrorCheckpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each part of the source's change feed, the cursor before which the target has every change.
+	Cursors []string `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// The target may still have keys that the source lacks.
+	HasExtraKeys  bool `protobuf:"varint,2,opt,name=has_extra_keys,json=hasExtraKeys,proto3" json:"has_extra_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorCheckpoint) Reset() {
+	*x = MirrorCheckpoint{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorCheckpoint) ProtoMessage() {}
+
+func (x *MirrorCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorCheckpoint.ProtoReflect.Descriptor instead.
+func (*MirrorCheckpoint) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MirrorCheckpoint) GetCursors() []string {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+func (x *MirrorCheckpoint) GetHasExtraKeys() bool {
+	if x != nil {
+		return x.HasExtraKeys
+	}
+	return false
+}
+
+type RecordMirrorCheckpointRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	ExpectedId string                 `protobuf:"bytes,2,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// Any other ID than that of the standby's mirror is a conflict.
+	MirrorProducerId []byte `protobuf:"bytes,3,opt,name=mirror_producer_id,json=mirrorProducerId,proto3" json:"mirror_producer_id,omitempty"`
+	// If it is absent, the call only reads.
+	Checkpoint    *MirrorCheckpoint `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordMirrorCheckpointRequest) Reset() {
+	*x = RecordMirrorCheckpointRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordMirrorCheckpointRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordMirrorCheckpointRequest) ProtoMessage() {}
+
+func (x *RecordMirrorCheckpointRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordMirrorCheckpointRequest.ProtoReflect.Descriptor instead.
+func (*RecordMirrorCheckpointRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecordMirrorCheckpointRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *RecordMirrorCheckpointRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
+func (x *RecordMirrorCheckpointRequest) GetMirrorProducerId() []byte {
+	if x != nil {
+		return x.MirrorProducerId
+	}
+	return nil
+}
+
+func (x *RecordMirrorCheckpointRequest) GetCheckpoint() *MirrorCheckpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
 type Snapshot struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -44,7 +366,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[0]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -56,7 +378,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[0]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -69,7 +391,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{0}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Snapshot) GetCollection() string {
@@ -143,7 +465,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[1]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +477,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[1]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +490,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{1}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateSnapshotRequest) GetCollection() string {
@@ -211,7 +533,7 @@ type SnapshotSchedule struct {
 
 func (x *SnapshotSchedule) Reset() {
 	*x = SnapshotSchedule{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +545,7 @@ func (x *SnapshotSchedule) String() string {
 func (*SnapshotSchedule) ProtoMessage() {}
 
 func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +558,7 @@ func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSchedule.ProtoReflect.Descriptor instead.
 func (*SnapshotSchedule) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{2}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotSchedule) GetInterval() *durationpb.Duration {
@@ -263,7 +585,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +597,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +610,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{3}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListSnapshotsRequest) GetCollection() string {
@@ -309,7 +631,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +643,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +656,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{4}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -361,7 +683,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +695,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +708,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{5}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteSnapshotRequest) GetCollection() string {
@@ -411,7 +733,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +745,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +758,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{6}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{10}
 }
 
 type SetSnapshotScheduleRequest struct {
@@ -450,7 +772,7 @@ type SetSnapshotScheduleRequest struct {
 
 func (x *SetSnapshotScheduleRequest) Reset() {
 	*x = SetSnapshotScheduleRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +784,7 @@ func (x *SetSnapshotScheduleRequest) String() string {
 func (*SetSnapshotScheduleRequest) ProtoMessage() {}
 
 func (x *SetSnapshotScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +797,7 @@ func (x *SetSnapshotScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSnapshotScheduleRequest.ProtoReflect.Descriptor instead.
 func (*SetSnapshotScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{7}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetSnapshotScheduleRequest) GetCollection() string {
@@ -500,7 +822,7 @@ type SetSnapshotScheduleResponse struct {
 
 func (x *SetSnapshotScheduleResponse) Reset() {
 	*x = SetSnapshotScheduleResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +834,7 @@ func (x *SetSnapshotScheduleResponse) String() string {
 func (*SetSnapshotScheduleResponse) ProtoMessage() {}
 
 func (x *SetSnapshotScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +847,7 @@ func (x *SetSnapshotScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSnapshotScheduleResponse.ProtoReflect.Descriptor instead.
 func (*SetSnapshotScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{8}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{12}
 }
 
 type RestoreSnapshotRequest struct {
@@ -541,7 +863,7 @@ type RestoreSnapshotRequest struct {
 
 func (x *RestoreSnapshotRequest) Reset() {
 	*x = RestoreSnapshotRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +875,7 @@ func (x *RestoreSnapshotRequest) String() string {
 func (*RestoreSnapshotRequest) ProtoMessage() {}
 
 func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +888,7 @@ func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{9}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreSnapshotRequest) GetCollection() string {
@@ -611,7 +933,7 @@ type UndropCollectionRequest struct {
 
 func (x *UndropCollectionRequest) Reset() {
 	*x = UndropCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +945,7 @@ func (x *UndropCollectionRequest) String() string {
 func (*UndropCollectionRequest) ProtoMessage() {}
 
 func (x *UndropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +958,7 @@ func (x *UndropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*UndropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{10}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UndropCollectionRequest) GetName() string {
@@ -680,7 +1002,7 @@ type RestoreProgress struct {
 
 func (x *RestoreProgress) Reset() {
 	*x = RestoreProgress{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +1014,7 @@ func (x *RestoreProgress) String() string {
 func (*RestoreProgress) ProtoMessage() {}
 
 func (x *RestoreProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +1027,7 @@ func (x *RestoreProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreProgress.ProtoReflect.Descriptor instead.
 func (*RestoreProgress) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{11}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreProgress) GetCollection() *Collection {
@@ -743,7 +1065,7 @@ type ReadSnapshotObjectRequest struct {
 
 func (x *ReadSnapshotObjectRequest) Reset() {
 	*x = ReadSnapshotObjectRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +1077,7 @@ func (x *ReadSnapshotObjectRequest) String() string {
 func (*ReadSnapshotObjectRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +1090,7 @@ func (x *ReadSnapshotObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotObjectRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotObjectRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{12}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadSnapshotObjectRequest) GetSnapshotId() uint64 {
@@ -809,7 +1131,7 @@ type ReadSnapshotObjectResponse struct {
 
 func (x *ReadSnapshotObjectResponse) Reset() {
 	*x = ReadSnapshotObjectResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1143,7 @@ func (x *ReadSnapshotObjectResponse) String() string {
 func (*ReadSnapshotObjectResponse) ProtoMessage() {}
 
 func (x *ReadSnapshotObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1156,7 @@ func (x *ReadSnapshotObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotObjectResponse.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotObjectResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{13}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadSnapshotObjectResponse) GetData() []byte {
@@ -864,7 +1186,7 @@ type RecordBackupTargetRequest struct {
 
 func (x *RecordBackupTargetRequest) Reset() {
 	*x = RecordBackupTargetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1198,7 @@ func (x *RecordBackupTargetRequest) String() string {
 func (*RecordBackupTargetRequest) ProtoMessage() {}
 
 func (x *RecordBackupTargetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1211,7 @@ func (x *RecordBackupTargetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupTargetRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupTargetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{14}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordBackupTargetRequest) GetLocation() string {
@@ -915,7 +1237,7 @@ type RecordBackupTargetResponse struct {
 
 func (x *RecordBackupTargetResponse) Reset() {
 	*x = RecordBackupTargetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1249,7 @@ func (x *RecordBackupTargetResponse) String() string {
 func (*RecordBackupTargetResponse) ProtoMessage() {}
 
 func (x *RecordBackupTargetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1262,7 @@ func (x *RecordBackupTargetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupTargetResponse.ProtoReflect.Descriptor instead.
 func (*RecordBackupTargetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{15}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordBackupTargetResponse) GetWasRecorded() bool {
@@ -959,7 +1281,7 @@ type GetRestoreStateRequest struct {
 
 func (x *GetRestoreStateRequest) Reset() {
 	*x = GetRestoreStateRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1293,7 @@ func (x *GetRestoreStateRequest) String() string {
 func (*GetRestoreStateRequest) ProtoMessage() {}
 
 func (x *GetRestoreStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1306,7 @@ func (x *GetRestoreStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreStateRequest.ProtoReflect.Descriptor instead.
 func (*GetRestoreStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetRestoreStateRequest) GetName() string {
@@ -1008,7 +1330,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1342,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1355,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RestoreState) GetCompletedSource() string {
@@ -1069,7 +1391,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1403,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1416,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BeginRestoreRequest) GetSettings() []byte {
@@ -1121,7 +1443,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1455,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1468,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BeginRestoreResponse) GetCollectionId() uint64 {
@@ -1179,7 +1501,7 @@ type WriteRestoreObjectRequest struct {
 
 func (x *WriteRestoreObjectRequest) Reset() {
 	*x = WriteRestoreObjectRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1513,7 @@ func (x *WriteRestoreObjectRequest) String() string {
 func (*WriteRestoreObjectRequest) ProtoMessage() {}
 
 func (x *WriteRestoreObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1526,7 @@ func (x *WriteRestoreObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRestoreObjectRequest.ProtoReflect.Descriptor instead.
 func (*WriteRestoreObjectRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteRestoreObjectRequest) GetCollectionId() uint64 {
@@ -1250,7 +1572,7 @@ type WriteRestoreObjectResponse struct {
 
 func (x *WriteRestoreObjectResponse) Reset() {
 	*x = WriteRestoreObjectResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1584,7 @@ func (x *WriteRestoreObjectResponse) String() string {
 func (*WriteRestoreObjectResponse) ProtoMessage() {}
 
 func (x *WriteRestoreObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1597,7 @@ func (x *WriteRestoreObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRestoreObjectResponse.ProtoReflect.Descriptor instead.
 func (*WriteRestoreObjectResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
 }
 
 type CommitRestoreShardRequest struct {
@@ -1290,7 +1612,7 @@ type CommitRestoreShardRequest struct {
 
 func (x *CommitRestoreShardRequest) Reset() {
 	*x = CommitRestoreShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1624,7 @@ func (x *CommitRestoreShardRequest) String() string {
 func (*CommitRestoreShardRequest) ProtoMessage() {}
 
 func (x *CommitRestoreShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1637,7 @@ func (x *CommitRestoreShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRestoreShardRequest.ProtoReflect.Descriptor instead.
 func (*CommitRestoreShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommitRestoreShardRequest) GetCollectionId() uint64 {
@@ -1347,7 +1669,7 @@ type CommitRestoreShardResponse struct {
 
 func (x *CommitRestoreShardResponse) Reset() {
 	*x = CommitRestoreShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1681,7 @@ func (x *CommitRestoreShardResponse) String() string {
 func (*CommitRestoreShardResponse) ProtoMessage() {}
 
 func (x *CommitRestoreShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1694,7 @@ func (x *CommitRestoreShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRestoreShardResponse.ProtoReflect.Descriptor instead.
 func (*CommitRestoreShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
 }
 
 type CompleteRestoreRequest struct {
@@ -1386,7 +1708,7 @@ type CompleteRestoreRequest struct {
 
 func (x *CompleteRestoreRequest) Reset() {
 	*x = CompleteRestoreRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1720,7 @@ func (x *CompleteRestoreRequest) String() string {
 func (*CompleteRestoreRequest) ProtoMessage() {}
 
 func (x *CompleteRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1733,7 @@ func (x *CompleteRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRestoreRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CompleteRestoreRequest) GetCollectionId() uint64 {
@@ -1436,7 +1758,7 @@ type CompleteRestoreResponse struct {
 
 func (x *CompleteRestoreResponse) Reset() {
 	*x = CompleteRestoreResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1770,7 @@ func (x *CompleteRestoreResponse) String() string {
 func (*CompleteRestoreResponse) ProtoMessage() {}
 
 func (x *CompleteRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1783,7 @@ func (x *CompleteRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRestoreResponse.ProtoReflect.Descriptor instead.
 func (*CompleteRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
 }
 
 // ImportRecord describes an import that runs or was interrupted, in up to 16 KiB.
@@ -1478,7 +1800,7 @@ type ImportRecord struct {
 
 func (x *ImportRecord) Reset() {
 	*x = ImportRecord{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1812,7 @@ func (x *ImportRecord) String() string {
 func (*ImportRecord) ProtoMessage() {}
 
 func (x *ImportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1825,7 @@ func (x *ImportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRecord.ProtoReflect.Descriptor instead.
 func (*ImportRecord) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ImportRecord) GetProducerId() []byte {
@@ -1543,7 +1865,7 @@ type RecordImportRequest struct {
 
 func (x *RecordImportRequest) Reset() {
 	*x = RecordImportRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1877,7 @@ func (x *RecordImportRequest) String() string {
 func (*RecordImportRequest) ProtoMessage() {}
 
 func (x *RecordImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1890,7 @@ func (x *RecordImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImportRequest.ProtoReflect.Descriptor instead.
 func (*RecordImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecordImportRequest) GetCollection() string {
@@ -1617,7 +1939,7 @@ type RecordImportResponse struct {
 
 func (x *RecordImportResponse) Reset() {
 	*x = RecordImportResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1951,7 @@ func (x *RecordImportResponse) String() string {
 func (*RecordImportResponse) ProtoMessage() {}
 
 func (x *RecordImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1964,7 @@ func (x *RecordImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImportResponse.ProtoReflect.Descriptor instead.
 func (*RecordImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecordImportResponse) GetRevision() int64 {
@@ -1683,7 +2005,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +2017,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +2030,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -1749,7 +2071,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +2083,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +2096,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DrainNodeResponse) GetRemainingCount() uint32 {
@@ -1798,6 +2120,7 @@ type Collection struct {
 	VectorType string `protobuf:"bytes,12,opt,name=vector_type,json=vectorType,proto3" json:"vector_type,omitempty"`
 	// Empty if the collection accepts any attributes.
 	AttributeTypes map[string]string `protobuf:"bytes,13,rep,name=attribute_types,json=attributeTypes,proto3" json:"attribute_types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	WriteState     *WriteState       `protobuf:"bytes,30,opt,name=write_state,json=writeState,proto3" json:"write_state,omitempty"`
 	// Absent if the collection retains no tombstones.
 	TombstoneRetention *durationpb.Duration `protobuf:"bytes,20,opt,name=tombstone_retention,json=tombstoneRetention,proto3" json:"tombstone_retention,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -1806,7 +2129,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +2141,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +2154,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Collection) GetName() string {
@@ -1897,6 +2220,13 @@ func (x *Collection) GetAttributeTypes() map[string]string {
 	return nil
 }
 
+func (x *Collection) GetWriteState() *WriteState {
+	if x != nil {
+		return x.WriteState
+	}
+	return nil
+}
+
 func (x *Collection) GetTombstoneRetention() *durationpb.Duration {
 	if x != nil {
 		return x.TombstoneRetention
@@ -1931,7 +2261,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2273,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2286,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -2035,7 +2365,7 @@ type SetTombstoneRetentionRequest struct {
 
 func (x *SetTombstoneRetentionRequest) Reset() {
 	*x = SetTombstoneRetentionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2377,7 @@ func (x *SetTombstoneRetentionRequest) String() string {
 func (*SetTombstoneRetentionRequest) ProtoMessage() {}
 
 func (x *SetTombstoneRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2390,7 @@ func (x *SetTombstoneRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTombstoneRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetTombstoneRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetTombstoneRetentionRequest) GetCollection() string {
@@ -2092,7 +2422,7 @@ type ListCollectionsRequest struct {
 
 func (x *ListCollectionsRequest) Reset() {
 	*x = ListCollectionsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2434,7 @@ func (x *ListCollectionsRequest) String() string {
 func (*ListCollectionsRequest) ProtoMessage() {}
 
 func (x *ListCollectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2447,7 @@ func (x *ListCollectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListCollectionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
 }
 
 type ListCollectionsResponse struct {
@@ -2129,7 +2459,7 @@ type ListCollectionsResponse struct {
 
 func (x *ListCollectionsResponse) Reset() {
 	*x = ListCollectionsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2471,7 @@ func (x *ListCollectionsResponse) String() string {
 func (*ListCollectionsResponse) ProtoMessage() {}
 
 func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2484,7 @@ func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListCollectionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListCollectionsResponse) GetCollections() []*Collection {
@@ -2177,7 +2507,7 @@ type DescribeCollectionRequest struct {
 
 func (x *DescribeCollectionRequest) Reset() {
 	*x = DescribeCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2519,7 @@ func (x *DescribeCollectionRequest) String() string {
 func (*DescribeCollectionRequest) ProtoMessage() {}
 
 func (x *DescribeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2532,7 @@ func (x *DescribeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DescribeCollectionRequest) GetName() string {
@@ -2243,7 +2573,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2585,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2598,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -2307,7 +2637,7 @@ type DropCollectionResponse struct {
 
 func (x *DropCollectionResponse) Reset() {
 	*x = DropCollectionResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2649,7 @@ func (x *DropCollectionResponse) String() string {
 func (*DropCollectionResponse) ProtoMessage() {}
 
 func (x *DropCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2662,7 @@ func (x *DropCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionResponse.ProtoReflect.Descriptor instead.
 func (*DropCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
 }
 
 type BeginCallRequest struct {
@@ -2343,7 +2673,7 @@ type BeginCallRequest struct {
 
 func (x *BeginCallRequest) Reset() {
 	*x = BeginCallRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2685,7 @@ func (x *BeginCallRequest) String() string {
 func (*BeginCallRequest) ProtoMessage() {}
 
 func (x *BeginCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2698,7 @@ func (x *BeginCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginCallRequest.ProtoReflect.Descriptor instead.
 func (*BeginCallRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
 }
 
 type BeginCallResponse struct {
@@ -2380,7 +2710,7 @@ type BeginCallResponse struct {
 
 func (x *BeginCallResponse) Reset() {
 	*x = BeginCallResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2722,7 @@ func (x *BeginCallResponse) String() string {
 func (*BeginCallResponse) ProtoMessage() {}
 
 func (x *BeginCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2735,7 @@ func (x *BeginCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginCallResponse.ProtoReflect.Descriptor instead.
 func (*BeginCallResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BeginCallResponse) GetCallId() string {
@@ -2440,7 +2770,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2782,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2795,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Index) GetState() string {
@@ -2540,7 +2870,7 @@ type RecallMeasurement struct {
 
 func (x *RecallMeasurement) Reset() {
 	*x = RecallMeasurement{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2882,7 @@ func (x *RecallMeasurement) String() string {
 func (*RecallMeasurement) ProtoMessage() {}
 
 func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2895,7 @@ func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMeasurement.ProtoReflect.Descriptor instead.
 func (*RecallMeasurement) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecallMeasurement) GetRecall() float64 {
@@ -2609,7 +2939,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2951,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2964,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CreateIndexRequest) GetCollection() string {
@@ -2667,7 +2997,7 @@ type DescribeIndexRequest struct {
 
 func (x *DescribeIndexRequest) Reset() {
 	*x = DescribeIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +3009,7 @@ func (x *DescribeIndexRequest) String() string {
 func (*DescribeIndexRequest) ProtoMessage() {}
 
 func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +3022,7 @@ func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeIndexRequest.ProtoReflect.Descriptor instead.
 func (*DescribeIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DescribeIndexRequest) GetCollection() string {
@@ -2714,7 +3044,7 @@ type Alias struct {
 
 func (x *Alias) Reset() {
 	*x = Alias{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +3056,7 @@ func (x *Alias) String() string {
 func (*Alias) ProtoMessage() {}
 
 func (x *Alias) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +3069,7 @@ func (x *Alias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alias.ProtoReflect.Descriptor instead.
 func (*Alias) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Alias) GetAlias() string {
@@ -2775,7 +3105,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +3117,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +3130,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -2832,7 +3162,7 @@ type ListAliasesRequest struct {
 
 func (x *ListAliasesRequest) Reset() {
 	*x = ListAliasesRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +3174,7 @@ func (x *ListAliasesRequest) String() string {
 func (*ListAliasesRequest) ProtoMessage() {}
 
 func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +3187,7 @@ func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAliasesRequest.ProtoReflect.Descriptor instead.
 func (*ListAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
 }
 
 type ListAliasesResponse struct {
@@ -2869,7 +3199,7 @@ type ListAliasesResponse struct {
 
 func (x *ListAliasesResponse) Reset() {
 	*x = ListAliasesResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +3211,7 @@ func (x *ListAliasesResponse) String() string {
 func (*ListAliasesResponse) ProtoMessage() {}
 
 func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3224,7 @@ func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAliasesResponse.ProtoReflect.Descriptor instead.
 func (*ListAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListAliasesResponse) GetAliases() []*Alias {
@@ -2913,7 +3243,7 @@ type DeleteAliasRequest struct {
 
 func (x *DeleteAliasRequest) Reset() {
 	*x = DeleteAliasRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3255,7 @@ func (x *DeleteAliasRequest) String() string {
 func (*DeleteAliasRequest) ProtoMessage() {}
 
 func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3268,7 @@ func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAliasRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAliasRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DeleteAliasRequest) GetAlias() string {
@@ -2956,7 +3286,7 @@ type DeleteAliasResponse struct {
 
 func (x *DeleteAliasResponse) Reset() {
 	*x = DeleteAliasResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3298,7 @@ func (x *DeleteAliasResponse) String() string {
 func (*DeleteAliasResponse) ProtoMessage() {}
 
 func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3311,7 @@ func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAliasResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAliasResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
 }
 
 type DropIndexRequest struct {
@@ -2995,7 +3325,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3337,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3350,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DropIndexRequest) GetCollection() string {
@@ -3045,7 +3375,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3387,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3400,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
 }
 
 type Row struct {
@@ -3097,7 +3427,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3439,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3452,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Row) GetKey() string {
@@ -3195,7 +3525,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3537,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3550,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Producer) GetId() []byte {
@@ -3268,7 +3598,7 @@ type GetWriteTicketRequest struct {
 
 func (x *GetWriteTicketRequest) Reset() {
 	*x = GetWriteTicketRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3610,7 @@ func (x *GetWriteTicketRequest) String() string {
 func (*GetWriteTicketRequest) ProtoMessage() {}
 
 func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3623,7 @@ func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetWriteTicketRequest) GetCollection() string {
@@ -3312,7 +3642,7 @@ type GetWriteTicketResponse struct {
 
 func (x *GetWriteTicketResponse) Reset() {
 	*x = GetWriteTicketResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3654,7 @@ func (x *GetWriteTicketResponse) String() string {
 func (*GetWriteTicketResponse) ProtoMessage() {}
 
 func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3667,7 @@ func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketResponse.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetWriteTicketResponse) GetWriteTicket() *WriteTicket {
@@ -3363,7 +3693,7 @@ type WriteTicket struct {
 
 func (x *WriteTicket) Reset() {
 	*x = WriteTicket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3705,7 @@ func (x *WriteTicket) String() string {
 func (*WriteTicket) ProtoMessage() {}
 
 func (x *WriteTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3718,7 @@ func (x *WriteTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteTicket.ProtoReflect.Descriptor instead.
 func (*WriteTicket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *WriteTicket) GetValue() []byte {
@@ -3428,7 +3758,7 @@ type CloseProducerRequest struct {
 
 func (x *CloseProducerRequest) Reset() {
 	*x = CloseProducerRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3770,7 @@ func (x *CloseProducerRequest) String() string {
 func (*CloseProducerRequest) ProtoMessage() {}
 
 func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3783,7 @@ func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerRequest.ProtoReflect.Descriptor instead.
 func (*CloseProducerRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CloseProducerRequest) GetCollection() string {
@@ -3492,7 +3822,7 @@ type CloseProducerResponse struct {
 
 func (x *CloseProducerResponse) Reset() {
 	*x = CloseProducerResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3834,7 @@ func (x *CloseProducerResponse) String() string {
 func (*CloseProducerResponse) ProtoMessage() {}
 
 func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3847,7 @@ func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerResponse.ProtoReflect.Descriptor instead.
 func (*CloseProducerResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
 }
 
 type InsertRequest struct {
@@ -3548,7 +3878,7 @@ type InsertRequest struct {
 
 func (x *InsertRequest) Reset() {
 	*x = InsertRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3890,7 @@ func (x *InsertRequest) String() string {
 func (*InsertRequest) ProtoMessage() {}
 
 func (x *InsertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3903,7 @@ func (x *InsertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertRequest.ProtoReflect.Descriptor instead.
 func (*InsertRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *InsertRequest) GetCollection() string {
@@ -3664,7 +3994,7 @@ type RowUpdate struct {
 
 func (x *RowUpdate) Reset() {
 	*x = RowUpdate{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +4006,7 @@ func (x *RowUpdate) String() string {
 func (*RowUpdate) ProtoMessage() {}
 
 func (x *RowUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +4019,7 @@ func (x *RowUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowUpdate.ProtoReflect.Descriptor instead.
 func (*RowUpdate) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RowUpdate) GetKey() string {
@@ -3748,7 +4078,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +4090,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +4103,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *UpdateRequest) GetCollection() string {
@@ -3851,7 +4181,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +4193,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +4206,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -3952,7 +4282,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4294,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4307,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -4010,7 +4340,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4352,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4365,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -4076,7 +4406,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4088,7 +4418,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4101,7 +4431,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
@@ -4127,7 +4457,7 @@ type StreamedWrite struct {
 
 func (x *StreamedWrite) Reset() {
 	*x = StreamedWrite{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4469,7 @@ func (x *StreamedWrite) String() string {
 func (*StreamedWrite) ProtoMessage() {}
 
 func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4482,7 @@ func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
 func (*StreamedWrite) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StreamedWrite) GetId() uint64 {
@@ -4202,7 +4532,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4214,7 +4544,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4227,7 +4557,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *WriteStreamResponse) GetResults() []*StreamedResult {
@@ -4259,7 +4589,7 @@ type StreamedResult struct {
 
 func (x *StreamedResult) Reset() {
 	*x = StreamedResult{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4271,7 +4601,7 @@ func (x *StreamedResult) String() string {
 func (*StreamedResult) ProtoMessage() {}
 
 func (x *StreamedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4284,7 +4614,7 @@ func (x *StreamedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
 func (*StreamedResult) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *StreamedResult) GetId() uint64 {
@@ -4378,7 +4708,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4720,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4733,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -4588,7 +4918,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4600,7 +4930,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4613,7 +4943,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Hit) GetKey() string {
@@ -4689,7 +5019,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4701,7 +5031,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4714,7 +5044,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -4784,7 +5114,7 @@ type QueryNodeProfile struct {
 
 func (x *QueryNodeProfile) Reset() {
 	*x = QueryNodeProfile{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4796,7 +5126,7 @@ func (x *QueryNodeProfile) String() string {
 func (*QueryNodeProfile) ProtoMessage() {}
 
 func (x *QueryNodeProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4809,7 +5139,7 @@ func (x *QueryNodeProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryNodeProfile.ProtoReflect.Descriptor instead.
 func (*QueryNodeProfile) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *QueryNodeProfile) GetNode() string {
@@ -4905,7 +5235,7 @@ type BatchSearchRequest struct {
 
 func (x *BatchSearchRequest) Reset() {
 	*x = BatchSearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4917,7 +5247,7 @@ func (x *BatchSearchRequest) String() string {
 func (*BatchSearchRequest) ProtoMessage() {}
 
 func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4930,7 +5260,7 @@ func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchRequest.ProtoReflect.Descriptor instead.
 func (*BatchSearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *BatchSearchRequest) GetCollection() string {
@@ -4980,7 +5310,7 @@ type BatchSearchResponse struct {
 
 func (x *BatchSearchResponse) Reset() {
 	*x = BatchSearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4992,7 +5322,7 @@ func (x *BatchSearchResponse) String() string {
 func (*BatchSearchResponse) ProtoMessage() {}
 
 func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5005,7 +5335,7 @@ func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchResponse.ProtoReflect.Descriptor instead.
 func (*BatchSearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *BatchSearchResponse) GetResults() []*SearchResponse {
@@ -5038,7 +5368,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5050,7 +5380,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5063,7 +5393,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -5119,7 +5449,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5131,7 +5461,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5144,7 +5474,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -5191,7 +5521,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5203,7 +5533,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5216,7 +5546,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ScanRequest) GetCollection() string {
@@ -5325,7 +5655,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5337,7 +5667,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5350,7 +5680,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -5409,7 +5739,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5421,7 +5751,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5434,7 +5764,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ChangesRequest) GetCollection() string {
@@ -5537,7 +5867,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5549,7 +5879,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5562,7 +5892,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Change) GetKey() string {
@@ -5648,7 +5978,7 @@ type ChangesResponse struct {
 
 func (x *ChangesResponse) Reset() {
 	*x = ChangesResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5660,7 +5990,7 @@ func (x *ChangesResponse) String() string {
 func (*ChangesResponse) ProtoMessage() {}
 
 func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5673,7 +6003,7 @@ func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
 func (*ChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ChangesResponse) GetChanges() []*Change {
@@ -5740,7 +6070,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5752,7 +6082,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5765,7 +6095,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -5843,7 +6173,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5855,7 +6185,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5868,7 +6198,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -5903,7 +6233,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5915,7 +6245,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5928,7 +6258,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Facet) GetAttribute() string {
@@ -5959,7 +6289,7 @@ type FacetValue struct {
 
 func (x *FacetValue) Reset() {
 	*x = FacetValue{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5971,7 +6301,7 @@ func (x *FacetValue) String() string {
 func (*FacetValue) ProtoMessage() {}
 
 func (x *FacetValue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5984,7 +6314,7 @@ func (x *FacetValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
 func (*FacetValue) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *FacetValue) GetValue() *structpb.Value {
@@ -6022,7 +6352,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6034,7 +6364,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6047,7 +6377,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -6096,7 +6426,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6108,7 +6438,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6121,7 +6451,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -6147,7 +6477,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6159,7 +6489,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6172,7 +6502,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -6191,7 +6521,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6203,7 +6533,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6216,7 +6546,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -6235,7 +6565,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6247,7 +6577,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6260,7 +6590,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -6287,7 +6617,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6299,7 +6629,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6312,7 +6642,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -6373,7 +6703,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6385,7 +6715,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6398,7 +6728,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -6418,7 +6748,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6430,7 +6760,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6443,7 +6773,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -6470,7 +6800,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6482,7 +6812,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6495,7 +6825,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -6535,7 +6865,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6547,7 +6877,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6560,7 +6890,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -6629,7 +6959,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6641,7 +6971,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6654,7 +6984,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *GetStatusRequest) GetSelection() *StatusSelection {
@@ -6677,7 +7007,7 @@ type StatusSelection struct {
 
 func (x *StatusSelection) Reset() {
 	*x = StatusSelection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6689,7 +7019,7 @@ func (x *StatusSelection) String() string {
 func (*StatusSelection) ProtoMessage() {}
 
 func (x *StatusSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6702,7 +7032,7 @@ func (x *StatusSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusSelection.ProtoReflect.Descriptor instead.
 func (*StatusSelection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *StatusSelection) GetCollectionName() string {
@@ -6736,7 +7066,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6748,7 +7078,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6761,7 +7091,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -6821,7 +7151,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6833,7 +7163,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6846,7 +7176,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -6906,7 +7236,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6918,7 +7248,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6931,7 +7261,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -7043,7 +7373,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7055,7 +7385,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7068,7 +7398,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -7129,7 +7459,7 @@ type CallCounters struct {
 
 func (x *CallCounters) Reset() {
 	*x = CallCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7141,7 +7471,7 @@ func (x *CallCounters) String() string {
 func (*CallCounters) ProtoMessage() {}
 
 func (x *CallCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7154,7 +7484,7 @@ func (x *CallCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallCounters.ProtoReflect.Descriptor instead.
 func (*CallCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *CallCounters) GetMethod() string {
@@ -7221,7 +7551,7 @@ type ErrorCounter struct {
 
 func (x *ErrorCounter) Reset() {
 	*x = ErrorCounter{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7233,7 +7563,7 @@ func (x *ErrorCounter) String() string {
 func (*ErrorCounter) ProtoMessage() {}
 
 func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7246,7 +7576,7 @@ func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorCounter.ProtoReflect.Descriptor instead.
 func (*ErrorCounter) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ErrorCounter) GetCode() string {
@@ -7288,7 +7618,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7300,7 +7630,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7313,7 +7643,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -7347,7 +7677,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7359,7 +7689,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7372,7 +7702,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -7449,7 +7779,7 @@ type CollectionSummary struct {
 
 func (x *CollectionSummary) Reset() {
 	*x = CollectionSummary{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7461,7 +7791,7 @@ func (x *CollectionSummary) String() string {
 func (*CollectionSummary) ProtoMessage() {}
 
 func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7474,7 +7804,7 @@ func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSummary.ProtoReflect.Descriptor instead.
 func (*CollectionSummary) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{107}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *CollectionSummary) GetState() string {
@@ -7567,7 +7897,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7579,7 +7909,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7592,7 +7922,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{108}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ShardMap) GetStates() []uint32 {
@@ -7630,7 +7960,7 @@ type ShardDetail struct {
 
 func (x *ShardDetail) Reset() {
 	*x = ShardDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7642,7 +7972,7 @@ func (x *ShardDetail) String() string {
 func (*ShardDetail) ProtoMessage() {}
 
 func (x *ShardDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7655,7 +7985,7 @@ func (x *ShardDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDetail.ProtoReflect.Descriptor instead.
 func (*ShardDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{109}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *ShardDetail) GetStatus() *ShardStatus {
@@ -7704,7 +8034,7 @@ type ShardReplica struct {
 
 func (x *ShardReplica) Reset() {
 	*x = ShardReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7716,7 +8046,7 @@ func (x *ShardReplica) String() string {
 func (*ShardReplica) ProtoMessage() {}
 
 func (x *ShardReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7729,7 +8059,7 @@ func (x *ShardReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
 func (*ShardReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{110}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *ShardReplica) GetNode() string {
@@ -7800,7 +8130,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7812,7 +8142,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7825,7 +8155,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{111}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -7933,7 +8263,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7945,7 +8275,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7958,7 +8288,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{112}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -8014,7 +8344,42 @@ var File_api_veclogv1_veclog_proto protoreflect.FileDescriptor
 
 const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/veclogv1/veclog.proto\x12\tveclog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa0\x02\n" +
+	"\x19api/veclogv1/veclog.proto\x12\tveclog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x82\x01\n" +
+	"\n" +
+	"WriteState\x12\x12\n" +
+	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\x12\x17\n" +
+	"\apeer_id\x18\x04 \x01(\tR\x06peerId\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x05 \x01(\bR\tisPending\"\xb1\x02\n" +
+	"\x14SetWriteStateRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x12\n" +
+	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12\x14\n" +
+	"\x05alias\x18\x04 \x01(\tR\x05alias\x12\x1f\n" +
+	"\vexpected_id\x18\x05 \x01(\tR\n" +
+	"expectedId\x12*\n" +
+	"\x0eexpected_epoch\x18\x06 \x01(\x04H\x00R\rexpectedEpoch\x88\x01\x01\x12\x12\n" +
+	"\x04peer\x18\a \x01(\tR\x04peer\x12\x17\n" +
+	"\apeer_id\x18\b \x01(\tR\x06peerId\x12,\n" +
+	"\x12mirror_producer_id\x18\t \x01(\fR\x10mirrorProducerIdB\x11\n" +
+	"\x0f_expected_epoch\"R\n" +
+	"\x10MirrorCheckpoint\x12\x18\n" +
+	"\acursors\x18\x01 \x03(\tR\acursors\x12$\n" +
+	"\x0ehas_extra_keys\x18\x02 \x01(\bR\fhasExtraKeys\"\xcb\x01\n" +
+	"\x1dRecordMirrorCheckpointRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x1f\n" +
+	"\vexpected_id\x18\x02 \x01(\tR\n" +
+	"expectedId\x12,\n" +
+	"\x12mirror_producer_id\x18\x03 \x01(\fR\x10mirrorProducerId\x12;\n" +
+	"\n" +
+	"checkpoint\x18\x04 \x01(\v2\x1b.veclog.v1.MirrorCheckpointR\n" +
+	"checkpoint\"\xa0\x02\n" +
 	"\bSnapshot\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -8157,7 +8522,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\n" +
 	"other_node\x18\v \x01(\tR\totherNode\"<\n" +
 	"\x11DrainNodeResponse\x12'\n" +
-	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\xf3\x03\n" +
+	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\xab\x04\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -8170,7 +8535,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\x12\x1f\n" +
 	"\vvector_type\x18\f \x01(\tR\n" +
 	"vectorType\x12R\n" +
-	"\x0fattribute_types\x18\r \x03(\v2).veclog.v1.Collection.AttributeTypesEntryR\x0eattributeTypes\x12J\n" +
+	"\x0fattribute_types\x18\r \x03(\v2).veclog.v1.Collection.AttributeTypesEntryR\x0eattributeTypes\x126\n" +
+	"\vwrite_state\x18\x1e \x01(\v2\x15.veclog.v1.WriteStateR\n" +
+	"writeState\x12J\n" +
 	"\x13tombstone_retention\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x12tombstoneRetention\x1aA\n" +
 	"\x13AttributeTypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -8766,7 +9133,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\tR\bposition\x129\n" +
 	"\fwrite_ticket\x18\x06 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\x12(\n" +
-	"\x10is_fence_missing\x18\a \x01(\bR\x0eisFenceMissing2\xd1\x1a\n" +
+	"\x10is_fence_missing\x18\a \x01(\bR\x0eisFenceMissing2\xfb\x1b\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12F\n" +
 	"\tBeginCall\x12\x1b.veclog.v1.BeginCallRequest\x1a\x1c.veclog.v1.BeginCallResponse\x12X\n" +
@@ -8812,7 +9179,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x12WriteRestoreObject\x12$.veclog.v1.WriteRestoreObjectRequest\x1a%.veclog.v1.WriteRestoreObjectResponse(\x01\x12a\n" +
 	"\x12CommitRestoreShard\x12$.veclog.v1.CommitRestoreShardRequest\x1a%.veclog.v1.CommitRestoreShardResponse\x12X\n" +
 	"\x0fCompleteRestore\x12!.veclog.v1.CompleteRestoreRequest\x1a\".veclog.v1.CompleteRestoreResponse\x12O\n" +
-	"\fRecordImport\x12\x1e.veclog.v1.RecordImportRequest\x1a\x1f.veclog.v1.RecordImportResponseB1Z/github.com/gunnarsen-visual/veclog/api/veclogv1b\x06proto3"
+	"\fRecordImport\x12\x1e.veclog.v1.RecordImportRequest\x1a\x1f.veclog.v1.RecordImportResponse\x12G\n" +
+	"\rSetWriteState\x12\x1f.veclog.v1.SetWriteStateRequest\x1a\x15.veclog.v1.WriteState\x12_\n" +
+	"\x16RecordMirrorCheckpoint\x12(.veclog.v1.RecordMirrorCheckpointRequest\x1a\x1b.veclog.v1.MirrorCheckpointB1Z/github.com/gunnarsen-visual/veclog/api/veclogv1b\x06proto3"
 
 var (
 	file_api_veclogv1_veclog_proto_rawDescOnce sync.Once
@@ -8826,302 +9195,312 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 117)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 121)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
-	(*Snapshot)(nil),                     // 0: veclog.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),        // 1: veclog.v1.CreateSnapshotRequest
-	(*SnapshotSchedule)(nil),             // 2: veclog.v1.SnapshotSchedule
-	(*ListSnapshotsRequest)(nil),         // 3: veclog.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),        // 4: veclog.v1.ListSnapshotsResponse
-	(*DeleteSnapshotRequest)(nil),        // 5: veclog.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),       // 6: veclog.v1.DeleteSnapshotResponse
-	(*SetSnapshotScheduleRequest)(nil),   // 7: veclog.v1.SetSnapshotScheduleRequest
-	(*SetSnapshotScheduleResponse)(nil),  // 8: veclog.v1.SetSnapshotScheduleResponse
-	(*RestoreSnapshotRequest)(nil),       // 9: veclog.v1.RestoreSnapshotRequest
-	(*UndropCollectionRequest)(nil),      // 10: veclog.v1.UndropCollectionRequest
-	(*RestoreProgress)(nil),              // 11: veclog.v1.RestoreProgress
-	(*ReadSnapshotObjectRequest)(nil),    // 12: veclog.v1.ReadSnapshotObjectRequest
-	(*ReadSnapshotObjectResponse)(nil),   // 13: veclog.v1.ReadSnapshotObjectResponse
-	(*RecordBackupTargetRequest)(nil),    // 14: veclog.v1.RecordBackupTargetRequest
-	(*RecordBackupTargetResponse)(nil),   // 15: veclog.v1.RecordBackupTargetResponse
-	(*GetRestoreStateRequest)(nil),       // 16: veclog.v1.GetRestoreStateRequest
-	(*RestoreState)(nil),                 // 17: veclog.v1.RestoreState
-	(*BeginRestoreRequest)(nil),          // 18: veclog.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),         // 19: veclog.v1.BeginRestoreResponse
-	(*WriteRestoreObjectRequest)(nil),    // 20: veclog.v1.WriteRestoreObjectRequest
-	(*WriteRestoreObjectResponse)(nil),   // 21: veclog.v1.WriteRestoreObjectResponse
-	(*CommitRestoreShardRequest)(nil),    // 22: veclog.v1.CommitRestoreShardRequest
-	(*CommitRestoreShardResponse)(nil),   // 23: veclog.v1.CommitRestoreShardResponse
-	(*CompleteRestoreRequest)(nil),       // 24: veclog.v1.CompleteRestoreRequest
-	(*CompleteRestoreResponse)(nil),      // 25: veclog.v1.CompleteRestoreResponse
-	(*ImportRecord)(nil),                 // 26: veclog.v1.ImportRecord
-	(*RecordImportRequest)(nil),          // 27: veclog.v1.RecordImportRequest
-	(*RecordImportResponse)(nil),         // 28: veclog.v1.RecordImportResponse
-	(*DrainNodeRequest)(nil),             // 29: veclog.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),            // 30: veclog.v1.DrainNodeResponse
-	(*Collection)(nil),                   // 31: veclog.v1.Collection
-	(*CreateCollectionRequest)(nil),      // 32: veclog.v1.CreateCollectionRequest
-	(*SetTombstoneRetentionRequest)(nil), // 33: veclog.v1.SetTombstoneRetentionRequest
-	(*ListCollectionsRequest)(nil),       // 34: veclog.v1.ListCollectionsRequest
-	(*ListCollectionsResponse)(nil),      // 35: veclog.v1.ListCollectionsResponse
-	(*DescribeCollectionRequest)(nil),    // 36: veclog.v1.DescribeCollectionRequest
-	(*DropCollectionRequest)(nil),        // 37: veclog.v1.DropCollectionRequest
-	(*DropCollectionResponse)(nil),       // 38: veclog.v1.DropCollectionResponse
-	(*BeginCallRequest)(nil),             // 39: veclog.v1.BeginCallRequest
-	(*BeginCallResponse)(nil),            // 40: veclog.v1.BeginCallResponse
-	(*Index)(nil),                        // 41: veclog.v1.Index
-	(*RecallMeasurement)(nil),            // 42: veclog.v1.RecallMeasurement
-	(*CreateIndexRequest)(nil),           // 43: veclog.v1.CreateIndexRequest
-	(*DescribeIndexRequest)(nil),         // 44: veclog.v1.DescribeIndexRequest
-	(*Alias)(nil),                        // 45: veclog.v1.Alias
-	(*SetAliasRequest)(nil),              // 46: veclog.v1.SetAliasRequest
-	(*ListAliasesRequest)(nil),           // 47: veclog.v1.ListAliasesRequest
-	(*ListAliasesResponse)(nil),          // 48: veclog.v1.ListAliasesResponse
-	(*DeleteAliasRequest)(nil),           // 49: veclog.v1.DeleteAliasRequest
-	(*DeleteAliasResponse)(nil),          // 50: veclog.v1.DeleteAliasResponse
-	(*DropIndexRequest)(nil),             // 51: veclog.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),            // 52: veclog.v1.DropIndexResponse
-	(*Row)(nil),                          // 53: veclog.v1.Row
-	(*Producer)(nil),                     // 54: veclog.v1.Producer
-	(*GetWriteTicketRequest)(nil),        // 55: veclog.v1.GetWriteTicketRequest
-	(*GetWriteTicketResponse)(nil),       // 56: veclog.v1.GetWriteTicketResponse
-	(*WriteTicket)(nil),                  // 57: veclog.v1.WriteTicket
-	(*CloseProducerRequest)(nil),         // 58: veclog.v1.CloseProducerRequest
-	(*CloseProducerResponse)(nil),        // 59: veclog.v1.CloseProducerResponse
-	(*InsertRequest)(nil),                // 60: veclog.v1.InsertRequest
-	(*RowUpdate)(nil),                    // 61: veclog.v1.RowUpdate
-	(*UpdateRequest)(nil),                // 62: veclog.v1.UpdateRequest
-	(*DeleteRequest)(nil),                // 63: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),                // 64: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),                // 65: veclog.v1.WriteResponse
-	(*WriteStreamRequest)(nil),           // 66: veclog.v1.WriteStreamRequest
-	(*StreamedWrite)(nil),                // 67: veclog.v1.StreamedWrite
-	(*WriteStreamResponse)(nil),          // 68: veclog.v1.WriteStreamResponse
-	(*StreamedResult)(nil),               // 69: veclog.v1.StreamedResult
-	(*SearchRequest)(nil),                // 70: veclog.v1.SearchRequest
-	(*Hit)(nil),                          // 71: veclog.v1.Hit
-	(*SearchResponse)(nil),               // 72: veclog.v1.SearchResponse
-	(*QueryNodeProfile)(nil),             // 73: veclog.v1.QueryNodeProfile
-	(*BatchSearchRequest)(nil),           // 74: veclog.v1.BatchSearchRequest
-	(*BatchSearchResponse)(nil),          // 75: veclog.v1.BatchSearchResponse
-	(*GetRequest)(nil),                   // 76: veclog.v1.GetRequest
-	(*GetResponse)(nil),                  // 77: veclog.v1.GetResponse
-	(*ScanRequest)(nil),                  // 78: veclog.v1.ScanRequest
-	(*ScanResponse)(nil),                 // 79: veclog.v1.ScanResponse
-	(*ChangesRequest)(nil),               // 80: veclog.v1.ChangesRequest
-	(*Change)(nil),                       // 81: veclog.v1.Change
-	(*ChangesResponse)(nil),              // 82: veclog.v1.ChangesResponse
-	(*CountRequest)(nil),                 // 83: veclog.v1.CountRequest
-	(*CountResponse)(nil),                // 84: veclog.v1.CountResponse
-	(*Facet)(nil),                        // 85: veclog.v1.Facet
-	(*FacetValue)(nil),                   // 86: veclog.v1.FacetValue
-	(*ExportShardRequest)(nil),           // 87: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),          // 88: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),                 // 89: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),                // 90: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),            // 91: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                        // 92: veclog.v1.Shard
-	(*ListShardsResponse)(nil),           // 93: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),               // 94: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),              // 95: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                   // 96: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),             // 97: veclog.v1.GetStatusRequest
-	(*StatusSelection)(nil),              // 98: veclog.v1.StatusSelection
-	(*GetStatusResponse)(nil),            // 99: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                      // 100: veclog.v1.Problem
-	(*NodeStatus)(nil),                   // 101: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),              // 102: veclog.v1.GatewayCounters
-	(*CallCounters)(nil),                 // 103: veclog.v1.CallCounters
-	(*ErrorCounter)(nil),                 // 104: veclog.v1.ErrorCounter
-	(*LatencyBucket)(nil),                // 105: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),             // 106: veclog.v1.CollectionStatus
-	(*CollectionSummary)(nil),            // 107: veclog.v1.CollectionSummary
-	(*ShardMap)(nil),                     // 108: veclog.v1.ShardMap
-	(*ShardDetail)(nil),                  // 109: veclog.v1.ShardDetail
-	(*ShardReplica)(nil),                 // 110: veclog.v1.ShardReplica
-	(*ShardStatus)(nil),                  // 111: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),                  // 112: veclog.v1.ErrorDetail
-	nil,                                  // 113: veclog.v1.ImportRecord.AttributeTypesEntry
-	nil,                                  // 114: veclog.v1.Collection.AttributeTypesEntry
-	nil,                                  // 115: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	nil,                                  // 116: veclog.v1.Index.RecallByKindEntry
-	(*timestamppb.Timestamp)(nil),        // 117: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),          // 118: google.protobuf.Duration
-	(*structpb.Struct)(nil),              // 119: google.protobuf.Struct
-	(*structpb.Value)(nil),               // 120: google.protobuf.Value
+	(*WriteState)(nil),                    // 0: veclog.v1.WriteState
+	(*SetWriteStateRequest)(nil),          // 1: veclog.v1.SetWriteStateRequest
+	(*MirrorCheckpoint)(nil),              // 2: veclog.v1.MirrorCheckpoint
+	(*RecordMirrorCheckpointRequest)(nil), // 3: veclog.v1.RecordMirrorCheckpointRequest
+	(*Snapshot)(nil),                      // 4: veclog.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),         // 5: veclog.v1.CreateSnapshotRequest
+	(*SnapshotSchedule)(nil),              // 6: veclog.v1.SnapshotSchedule
+	(*ListSnapshotsRequest)(nil),          // 7: veclog.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),         // 8: veclog.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),         // 9: veclog.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),        // 10: veclog.v1.DeleteSnapshotResponse
+	(*SetSnapshotScheduleRequest)(nil),    // 11: veclog.v1.SetSnapshotScheduleRequest
+	(*SetSnapshotScheduleResponse)(nil),   // 12: veclog.v1.SetSnapshotScheduleResponse
+	(*RestoreSnapshotRequest)(nil),        // 13: veclog.v1.RestoreSnapshotRequest
+	(*UndropCollectionRequest)(nil),       // 14: veclog.v1.UndropCollectionRequest
+	(*RestoreProgress)(nil),               // 15: veclog.v1.RestoreProgress
+	(*ReadSnapshotObjectRequest)(nil),     // 16: veclog.v1.ReadSnapshotObjectRequest
+	(*ReadSnapshotObjectResponse)(nil),    // 17: veclog.v1.ReadSnapshotObjectResponse
+	(*RecordBackupTargetRequest)(nil),     // 18: veclog.v1.RecordBackupTargetRequest
+	(*RecordBackupTargetResponse)(nil),    // 19: veclog.v1.RecordBackupTargetResponse
+	(*GetRestoreStateRequest)(nil),        // 20: veclog.v1.GetRestoreStateRequest
+	(*RestoreState)(nil),                  // 21: veclog.v1.RestoreState
+	(*BeginRestoreRequest)(nil),           // 22: veclog.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),          // 23: veclog.v1.BeginRestoreResponse
+	(*WriteRestoreObjectRequest)(nil),     // 24: veclog.v1.WriteRestoreObjectRequest
+	(*WriteRestoreObjectResponse)(nil),    // 25: veclog.v1.WriteRestoreObjectResponse
+	(*CommitRestoreShardRequest)(nil),     // 26: veclog.v1.CommitRestoreShardRequest
+	(*CommitRestoreShardResponse)(nil),    // 27: veclog.v1.CommitRestoreShardResponse
+	(*CompleteRestoreRequest)(nil),        // 28: veclog.v1.CompleteRestoreRequest
+	(*CompleteRestoreResponse)(nil),       // 29: veclog.v1.CompleteRestoreResponse
+	(*ImportRecord)(nil),                  // 30: veclog.v1.ImportRecord
+	(*RecordImportRequest)(nil),           // 31: veclog.v1.RecordImportRequest
+	(*RecordImportResponse)(nil),          // 32: veclog.v1.RecordImportResponse
+	(*DrainNodeRequest)(nil),              // 33: veclog.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),             // 34: veclog.v1.DrainNodeResponse
+	(*Collection)(nil),                    // 35: veclog.v1.Collection
+	(*CreateCollectionRequest)(nil),       // 36: veclog.v1.CreateCollectionRequest
+	(*SetTombstoneRetentionRequest)(nil),  // 37: veclog.v1.SetTombstoneRetentionRequest
+	(*ListCollectionsRequest)(nil),        // 38: veclog.v1.ListCollectionsRequest
+	(*ListCollectionsResponse)(nil),       // 39: veclog.v1.ListCollectionsResponse
+	(*DescribeCollectionRequest)(nil),     // 40: veclog.v1.DescribeCollectionRequest
+	(*DropCollectionRequest)(nil),         // 41: veclog.v1.DropCollectionRequest
+	(*DropCollectionResponse)(nil),        // 42: veclog.v1.DropCollectionResponse
+	(*BeginCallRequest)(nil),              // 43: veclog.v1.BeginCallRequest
+	(*BeginCallResponse)(nil),             // 44: veclog.v1.BeginCallResponse
+	(*Index)(nil),                         // 45: veclog.v1.Index
+	(*RecallMeasurement)(nil),             // 46: veclog.v1.RecallMeasurement
+	(*CreateIndexRequest)(nil),            // 47: veclog.v1.CreateIndexRequest
+	(*DescribeIndexRequest)(nil),          // 48: veclog.v1.DescribeIndexRequest
+	(*Alias)(nil),                         // 49: veclog.v1.Alias
+	(*SetAliasRequest)(nil),               // 50: veclog.v1.SetAliasRequest
+	(*ListAliasesRequest)(nil),            // 51: veclog.v1.ListAliasesRequest
+	(*ListAliasesResponse)(nil),           // 52: veclog.v1.ListAliasesResponse
+	(*DeleteAliasRequest)(nil),            // 53: veclog.v1.DeleteAliasRequest
+	(*DeleteAliasResponse)(nil),           // 54: veclog.v1.DeleteAliasResponse
+	(*DropIndexRequest)(nil),              // 55: veclog.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),             // 56: veclog.v1.DropIndexResponse
+	(*Row)(nil),                           // 57: veclog.v1.Row
+	(*Producer)(nil),                      // 58: veclog.v1.Producer
+	(*GetWriteTicketRequest)(nil),         // 59: veclog.v1.GetWriteTicketRequest
+	(*GetWriteTicketResponse)(nil),        // 60: veclog.v1.GetWriteTicketResponse
+	(*WriteTicket)(nil),                   // 61: veclog.v1.WriteTicket
+	(*CloseProducerRequest)(nil),          // 62: veclog.v1.CloseProducerRequest
+	(*CloseProducerResponse)(nil),         // 63: veclog.v1.CloseProducerResponse
+	(*InsertRequest)(nil),                 // 64: veclog.v1.InsertRequest
+	(*RowUpdate)(nil),                     // 65: veclog.v1.RowUpdate
+	(*UpdateRequest)(nil),                 // 66: veclog.v1.UpdateRequest
+	(*DeleteRequest)(nil),                 // 67: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),                 // 68: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),                 // 69: veclog.v1.WriteResponse
+	(*WriteStreamRequest)(nil),            // 70: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),                 // 71: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),           // 72: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),                // 73: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),                 // 74: veclog.v1.SearchRequest
+	(*Hit)(nil),                           // 75: veclog.v1.Hit
+	(*SearchResponse)(nil),                // 76: veclog.v1.SearchResponse
+	(*QueryNodeProfile)(nil),              // 77: veclog.v1.QueryNodeProfile
+	(*BatchSearchRequest)(nil),            // 78: veclog.v1.BatchSearchRequest
+	(*BatchSearchResponse)(nil),           // 79: veclog.v1.BatchSearchResponse
+	(*GetRequest)(nil),                    // 80: veclog.v1.GetRequest
+	(*GetResponse)(nil),                   // 81: veclog.v1.GetResponse
+	(*ScanRequest)(nil),                   // 82: veclog.v1.ScanRequest
+	(*ScanResponse)(nil),                  // 83: veclog.v1.ScanResponse
+	(*ChangesRequest)(nil),                // 84: veclog.v1.ChangesRequest
+	(*Change)(nil),                        // 85: veclog.v1.Change
+	(*ChangesResponse)(nil),               // 86: veclog.v1.ChangesResponse
+	(*CountRequest)(nil),                  // 87: veclog.v1.CountRequest
+	(*CountResponse)(nil),                 // 88: veclog.v1.CountResponse
+	(*Facet)(nil),                         // 89: veclog.v1.Facet
+	(*FacetValue)(nil),                    // 90: veclog.v1.FacetValue
+	(*ExportShardRequest)(nil),            // 91: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),           // 92: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),                  // 93: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),                 // 94: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),             // 95: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                         // 96: veclog.v1.Shard
+	(*ListShardsResponse)(nil),            // 97: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),                // 98: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),               // 99: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                    // 100: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),              // 101: veclog.v1.GetStatusRequest
+	(*StatusSelection)(nil),               // 102: veclog.v1.StatusSelection
+	(*GetStatusResponse)(nil),             // 103: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                       // 104: veclog.v1.Problem
+	(*NodeStatus)(nil),                    // 105: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),               // 106: veclog.v1.GatewayCounters
+	(*CallCounters)(nil),                  // 107: veclog.v1.CallCounters
+	(*ErrorCounter)(nil),                  // 108: veclog.v1.ErrorCounter
+	(*LatencyBucket)(nil),                 // 109: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),              // 110: veclog.v1.CollectionStatus
+	(*CollectionSummary)(nil),             // 111: veclog.v1.CollectionSummary
+	(*ShardMap)(nil),                      // 112: veclog.v1.ShardMap
+	(*ShardDetail)(nil),                   // 113: veclog.v1.ShardDetail
+	(*ShardReplica)(nil),                  // 114: veclog.v1.ShardReplica
+	(*ShardStatus)(nil),                   // 115: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),                   // 116: veclog.v1.ErrorDetail
+	nil,                                   // 117: veclog.v1.ImportRecord.AttributeTypesEntry
+	nil,                                   // 118: veclog.v1.Collection.AttributeTypesEntry
+	nil,                                   // 119: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	nil,                                   // 120: veclog.v1.Index.RecallByKindEntry
+	(*timestamppb.Timestamp)(nil),         // 121: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),           // 122: google.protobuf.Duration
+	(*structpb.Struct)(nil),               // 123: google.protobuf.Struct
+	(*structpb.Value)(nil),                // 124: google.protobuf.Value
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	117, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	117, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	118, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	118, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	118, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
-	0,   // 5: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
-	2,   // 6: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
-	2,   // 7: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
-	31,  // 8: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	113, // 9: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
-	26,  // 10: veclog.v1.RecordImportRequest.record:type_name -> veclog.v1.ImportRecord
-	26,  // 11: veclog.v1.RecordImportResponse.records:type_name -> veclog.v1.ImportRecord
-	118, // 12: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	114, // 13: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
-	118, // 14: veclog.v1.Collection.tombstone_retention:type_name -> google.protobuf.Duration
-	118, // 15: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	115, // 16: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	118, // 17: veclog.v1.CreateCollectionRequest.tombstone_retention:type_name -> google.protobuf.Duration
-	118, // 18: veclog.v1.SetTombstoneRetentionRequest.retention:type_name -> google.protobuf.Duration
-	31,  // 19: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	116, // 20: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
-	45,  // 21: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	119, // 22: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	119, // 23: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
-	57,  // 24: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
-	53,  // 25: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	54,  // 26: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	57,  // 27: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	119, // 28: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	119, // 29: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
-	61,  // 30: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
-	54,  // 31: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
-	57,  // 32: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	54,  // 33: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	57,  // 34: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	64,  // 35: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	67,  // 36: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	69,  // 37: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	65,  // 38: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	112, // 39: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	119, // 40: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	119, // 41: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	71,  // 42: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	73,  // 43: veclog.v1.SearchResponse.profile:type_name -> veclog.v1.QueryNodeProfile
-	70,  // 44: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
-	72,  // 45: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
-	53,  // 46: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	53,  // 47: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
-	118, // 48: veclog.v1.ChangesRequest.wait:type_name -> google.protobuf.Duration
-	119, // 49: veclog.v1.Change.attributes:type_name -> google.protobuf.Struct
-	119, // 50: veclog.v1.Change.exact_integers:type_name -> google.protobuf.Struct
-	81,  // 51: veclog.v1.ChangesResponse.changes:type_name -> veclog.v1.Change
-	85,  // 52: veclog.v1.CountResponse.facets:type_name -> veclog.v1.Facet
-	86,  // 53: veclog.v1.Facet.values:type_name -> veclog.v1.FacetValue
-	120, // 54: veclog.v1.FacetValue.value:type_name -> google.protobuf.Value
-	53,  // 55: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	92,  // 56: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	111, // 57: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	96,  // 58: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	98,  // 59: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
-	101, // 60: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	106, // 61: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	100, // 62: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	102, // 63: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	105, // 64: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	105, // 65: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	103, // 66: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
-	104, // 67: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
-	31,  // 68: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	111, // 69: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	107, // 70: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
-	41,  // 71: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
-	108, // 72: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
-	109, // 73: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
-	111, // 74: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
-	110, // 75: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
-	57,  // 76: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
-	42,  // 77: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
-	32,  // 78: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	39,  // 79: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
-	34,  // 80: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	36,  // 81: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	37,  // 82: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	33,  // 83: veclog.v1.Veclog.SetTombstoneRetention:input_type -> veclog.v1.SetTombstoneRetentionRequest
-	46,  // 84: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	47,  // 85: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	49,  // 86: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	60,  // 87: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	62,  // 88: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	63,  // 89: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	66,  // 90: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	55,  // 91: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
-	58,  // 92: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	70,  // 93: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	74,  // 94: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
-	76,  // 95: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	78,  // 96: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	83,  // 97: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	80,  // 98: veclog.v1.Veclog.Changes:input_type -> veclog.v1.ChangesRequest
-	87,  // 99: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	89,  // 100: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	43,  // 101: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	44,  // 102: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	51,  // 103: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	91,  // 104: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	94,  // 105: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	97,  // 106: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	29,  // 107: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,   // 108: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	3,   // 109: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	5,   // 110: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	7,   // 111: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	9,   // 112: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	10,  // 113: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	12,  // 114: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	14,  // 115: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
-	16,  // 116: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	18,  // 117: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	20,  // 118: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	22,  // 119: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	24,  // 120: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	27,  // 121: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
-	31,  // 122: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	40,  // 123: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
-	35,  // 124: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	31,  // 125: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	38,  // 126: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	31,  // 127: veclog.v1.Veclog.SetTombstoneRetention:output_type -> veclog.v1.Collection
-	45,  // 128: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	48,  // 129: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	50,  // 130: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	65,  // 131: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	65,  // 132: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	65,  // 133: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	68,  // 134: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	56,  // 135: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
-	59,  // 136: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	72,  // 137: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	75,  // 138: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
-	77,  // 139: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	79,  // 140: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	84,  // 141: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	82,  // 142: veclog.v1.Veclog.Changes:output_type -> veclog.v1.ChangesResponse
-	88,  // 143: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	90,  // 144: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	41,  // 145: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	41,  // 146: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	52,  // 147: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	93,  // 148: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	95,  // 149: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	99,  // 150: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	30,  // 151: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,   // 152: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	4,   // 153: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	6,   // 154: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	8,   // 155: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	11,  // 156: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	11,  // 157: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	13,  // 158: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	15,  // 159: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
-	17,  // 160: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	19,  // 161: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	21,  // 162: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	23,  // 163: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	25,  // 164: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	28,  // 165: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
-	122, // [122:166] is the sub-list for method output_type
-	78,  // [78:122] is the sub-list for method input_type
-	78,  // [78:78] is the sub-list for extension type_name
-	78,  // [78:78] is the sub-list for extension extendee
-	0,   // [0:78] is the sub-list for field type_name
+	2,   // 0: veclog.v1.RecordMirrorCheckpointRequest.checkpoint:type_name -> veclog.v1.MirrorCheckpoint
+	121, // 1: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	121, // 2: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	122, // 3: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	122, // 4: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	122, // 5: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	4,   // 6: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
+	6,   // 7: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
+	6,   // 8: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
+	35,  // 9: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
+	117, // 10: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
+	30,  // 11: veclog.v1.RecordImportRequest.record:type_name -> veclog.v1.ImportRecord
+	30,  // 12: veclog.v1.RecordImportResponse.records:type_name -> veclog.v1.ImportRecord
+	122, // 13: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	118, // 14: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
+	0,   // 15: veclog.v1.Collection.write_state:type_name -> veclog.v1.WriteState
+	122, // 16: veclog.v1.Collection.tombstone_retention:type_name -> google.protobuf.Duration
+	122, // 17: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	119, // 18: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	122, // 19: veclog.v1.CreateCollectionRequest.tombstone_retention:type_name -> google.protobuf.Duration
+	122, // 20: veclog.v1.SetTombstoneRetentionRequest.retention:type_name -> google.protobuf.Duration
+	35,  // 21: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
+	120, // 22: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
+	49,  // 23: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
+	123, // 24: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	123, // 25: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	61,  // 26: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
+	57,  // 27: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	58,  // 28: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	61,  // 29: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	123, // 30: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	123, // 31: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	65,  // 32: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
+	58,  // 33: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
+	61,  // 34: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	58,  // 35: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	61,  // 36: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	68,  // 37: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	71,  // 38: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	73,  // 39: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	69,  // 40: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	116, // 41: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	123, // 42: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	123, // 43: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	75,  // 44: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	77,  // 45: veclog.v1.SearchResponse.profile:type_name -> veclog.v1.QueryNodeProfile
+	74,  // 46: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
+	76,  // 47: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
+	57,  // 48: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	57,  // 49: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
+	122, // 50: veclog.v1.ChangesRequest.wait:type_name -> google.protobuf.Duration
+	123, // 51: veclog.v1.Change.attributes:type_name -> google.protobuf.Struct
+	123, // 52: veclog.v1.Change.exact_integers:type_name -> google.protobuf.Struct
+	85,  // 53: veclog.v1.ChangesResponse.changes:type_name -> veclog.v1.Change
+	89,  // 54: veclog.v1.CountResponse.facets:type_name -> veclog.v1.Facet
+	90,  // 55: veclog.v1.Facet.values:type_name -> veclog.v1.FacetValue
+	124, // 56: veclog.v1.FacetValue.value:type_name -> google.protobuf.Value
+	57,  // 57: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	96,  // 58: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	115, // 59: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	100, // 60: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	102, // 61: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	105, // 62: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	110, // 63: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	104, // 64: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	106, // 65: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	109, // 66: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	109, // 67: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	107, // 68: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	108, // 69: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	35,  // 70: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	115, // 71: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	111, // 72: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	45,  // 73: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
+	112, // 74: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	113, // 75: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	115, // 76: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	114, // 77: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	61,  // 78: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
+	46,  // 79: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
+	36,  // 80: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	43,  // 81: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
+	38,  // 82: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	40,  // 83: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	41,  // 84: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	37,  // 85: veclog.v1.Veclog.SetTombstoneRetention:input_type -> veclog.v1.SetTombstoneRetentionRequest
+	50,  // 86: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	51,  // 87: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	53,  // 88: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	64,  // 89: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	66,  // 90: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	67,  // 91: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	70,  // 92: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	59,  // 93: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
+	62,  // 94: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	74,  // 95: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	78,  // 96: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
+	80,  // 97: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	82,  // 98: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	87,  // 99: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	84,  // 100: veclog.v1.Veclog.Changes:input_type -> veclog.v1.ChangesRequest
+	91,  // 101: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	93,  // 102: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	47,  // 103: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	48,  // 104: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	55,  // 105: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	95,  // 106: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	98,  // 107: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	101, // 108: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	33,  // 109: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	5,   // 110: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	7,   // 111: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	9,   // 112: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	11,  // 113: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	13,  // 114: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	14,  // 115: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	16,  // 116: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	18,  // 117: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
+	20,  // 118: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	22,  // 119: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	24,  // 120: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	26,  // 121: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	28,  // 122: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	31,  // 123: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
+	1,   // 124: veclog.v1.Veclog.SetWriteState:input_type -> veclog.v1.SetWriteStateRequest
+	3,   // 125: veclog.v1.Veclog.RecordMirrorCheckpoint:input_type -> veclog.v1.RecordMirrorCheckpointRequest
+	35,  // 126: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	44,  // 127: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
+	39,  // 128: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	35,  // 129: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	42,  // 130: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	35,  // 131: veclog.v1.Veclog.SetTombstoneRetention:output_type -> veclog.v1.Collection
+	49,  // 132: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	52,  // 133: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	54,  // 134: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	69,  // 135: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	69,  // 136: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	69,  // 137: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	72,  // 138: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	60,  // 139: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
+	63,  // 140: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	76,  // 141: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	79,  // 142: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
+	81,  // 143: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	83,  // 144: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	88,  // 145: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	86,  // 146: veclog.v1.Veclog.Changes:output_type -> veclog.v1.ChangesResponse
+	92,  // 147: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	94,  // 148: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	45,  // 149: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	45,  // 150: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	56,  // 151: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	97,  // 152: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	99,  // 153: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	103, // 154: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	34,  // 155: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	4,   // 156: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	8,   // 157: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	10,  // 158: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	12,  // 159: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	15,  // 160: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	15,  // 161: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	17,  // 162: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	19,  // 163: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
+	21,  // 164: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	23,  // 165: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	25,  // 166: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	27,  // 167: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	29,  // 168: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	32,  // 169: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
+	0,   // 170: veclog.v1.Veclog.SetWriteState:output_type -> veclog.v1.WriteState
+	2,   // 171: veclog.v1.Veclog.RecordMirrorCheckpoint:output_type -> veclog.v1.MirrorCheckpoint
+	126, // [126:172] is the sub-list for method output_type
+	80,  // [80:126] is the sub-list for method input_type
+	80,  // [80:80] is the sub-list for extension type_name
+	80,  // [80:80] is the sub-list for extension extendee
+	0,   // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -9129,24 +9508,25 @@ func file_api_veclogv1_veclog_proto_init() {
 	if File_api_veclogv1_veclog_proto != nil {
 		return
 	}
-	file_api_veclogv1_veclog_proto_msgTypes[32].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[43].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[53].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[61].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[70].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[71].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[78].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[80].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[83].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[98].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[110].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[1].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[47].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[57].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[65].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[74].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[75].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[82].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[84].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[87].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[102].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[114].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   117,
+			NumMessages:   121,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

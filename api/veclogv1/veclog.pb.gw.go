@@ -1906,6 +1906,120 @@ func local_request_Veclog_UndropCollection_0(ctx context.Context, marshaler runt
 	return msg, metadata, err
 }
 
+func request_Veclog_SetWriteState_0(ctx context.Context, marshaler runtime.Marshaler, client VeclogClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq SetWriteStateRequest
+		metadata runtime.ServerMetadata
+		err      error
+	)
+	dec := marshaler.NewDecoder(req.Body)
+	if err := dec.Decode(&protoReq); err != nil && !errors.Is(err, io.EOF) {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if td, ok := dec.(interface{ Token() (json.Token, error) }); ok {
+		if _, err := td.Token(); !errors.Is(err, io.EOF) {
+			return nil, metadata, status.Error(codes.InvalidArgument, "unexpected data after request body")
+		}
+	}
+	val, ok := pathParams["collection"]
+	if !ok {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "missing parameter %s", "collection")
+	}
+	protoReq.Collection, err = runtime.String(val)
+	if err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "collection", err)
+	}
+	if req.Body != nil {
+		_, _ = io.Copy(io.Discard, req.Body)
+	}
+	msg, err := client.SetWriteState(ctx, &protoReq, grpc.Header(&metadata.HeaderMD), grpc.Trailer(&metadata.TrailerMD))
+	return msg, metadata, err
+}
+
+func local_request_Veclog_SetWriteState_0(ctx context.Context, marshaler runtime.Marshaler, server VeclogServer, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq SetWriteStateRequest
+		metadata runtime.ServerMetadata
+		err      error
+	)
+	dec := marshaler.NewDecoder(req.Body)
+	if err := dec.Decode(&protoReq); err != nil && !errors.Is(err, io.EOF) {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if td, ok := dec.(interface{ Token() (json.Token, error) }); ok {
+		if _, err := td.Token(); !errors.Is(err, io.EOF) {
+			return nil, metadata, status.Error(codes.InvalidArgument, "unexpected data after request body")
+		}
+	}
+	val, ok := pathParams["collection"]
+	if !ok {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "missing parameter %s", "collection")
+	}
+	protoReq.Collection, err = runtime.String(val)
+	if err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "collection", err)
+	}
+	msg, err := server.SetWriteState(ctx, &protoReq)
+	return msg, metadata, err
+}
+
+func request_Veclog_RecordMirrorCheckpoint_0(ctx context.Context, marshaler runtime.Marshaler, client VeclogClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq RecordMirrorCheckpointRequest
+		metadata runtime.ServerMetadata
+		err      error
+	)
+	dec := marshaler.NewDecoder(req.Body)
+	if err := dec.Decode(&protoReq); err != nil && !errors.Is(err, io.EOF) {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if td, ok := dec.(interface{ Token() (json.Token, error) }); ok {
+		if _, err := td.Token(); !errors.Is(err, io.EOF) {
+			return nil, metadata, status.Error(codes.InvalidArgument, "unexpected data after request body")
+		}
+	}
+	val, ok := pathParams["collection"]
+	if !ok {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "missing parameter %s", "collection")
+	}
+	protoReq.Collection, err = runtime.String(val)
+	if err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "collection", err)
+	}
+	if req.Body != nil {
+		_, _ = io.Copy(io.Discard, req.Body)
+	}
+	msg, err := client.RecordMirrorCheckpoint(ctx, &protoReq, grpc.Header(&metadata.HeaderMD), grpc.Trailer(&metadata.TrailerMD))
+	return msg, metadata, err
+}
+
+func local_request_Veclog_RecordMirrorCheckpoint_0(ctx context.Context, marshaler runtime.Marshaler, server VeclogServer, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq RecordMirrorCheckpointRequest
+		metadata runtime.ServerMetadata
+		err      error
+	)
+	dec := marshaler.NewDecoder(req.Body)
+	if err := dec.Decode(&protoReq); err != nil && !errors.Is(err, io.EOF) {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if td, ok := dec.(interface{ Token() (json.Token, error) }); ok {
+		if _, err := td.Token(); !errors.Is(err, io.EOF) {
+			return nil, metadata, status.Error(codes.InvalidArgument, "unexpected data after request body")
+		}
+	}
+	val, ok := pathParams["collection"]
+	if !ok {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "missing parameter %s", "collection")
+	}
+	protoReq.Collection, err = runtime.String(val)
+	if err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "collection", err)
+	}
+	msg, err := server.RecordMirrorCheckpoint(ctx, &protoReq)
+	return msg, metadata, err
+}
+
 // RegisterVeclogHandlerServer registers the http handlers for service Veclog to "mux".
 // UnaryRPC     :call VeclogServer directly.
 // StreamingRPC :currently unsupported pending https://github.com/grpc/grpc-go/issues/906.
@@ -2652,6 +2766,46 @@ func RegisterVeclogHandlerServer(ctx context.Context, mux *runtime.ServeMux, ser
 		}
 		forward_Veclog_UndropCollection_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
 	})
+	mux.Handle(http.MethodPost, pattern_Veclog_SetWriteState_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		var stream runtime.ServerTransportStream
+		ctx = grpc.NewContextWithServerTransportStream(ctx, &stream)
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateIncomingContext(ctx, mux, req, "/veclog.v1.Veclog/SetWriteState", runtime.WithHTTPPathPattern("/v1/collections/{collection}/write-state"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := local_request_Veclog_SetWriteState_0(annotatedContext, inboundMarshaler, server, req, pathParams)
+		md.HeaderMD, md.TrailerMD = metadata.Join(md.HeaderMD, stream.Header()), metadata.Join(md.TrailerMD, stream.Trailer())
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Veclog_SetWriteState_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
+	mux.Handle(http.MethodPost, pattern_Veclog_RecordMirrorCheckpoint_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		var stream runtime.ServerTransportStream
+		ctx = grpc.NewContextWithServerTransportStream(ctx, &stream)
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateIncomingContext(ctx, mux, req, "/veclog.v1.Veclog/RecordMirrorCheckpoint", runtime.WithHTTPPathPattern("/v1/collections/{collection}/mirror-checkpoint"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := local_request_Veclog_RecordMirrorCheckpoint_0(annotatedContext, inboundMarshaler, server, req, pathParams)
+		md.HeaderMD, md.TrailerMD = metadata.Join(md.HeaderMD, stream.Header()), metadata.Join(md.TrailerMD, stream.Trailer())
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Veclog_RecordMirrorCheckpoint_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
 
 	return nil
 }
@@ -3321,85 +3475,123 @@ func RegisterVeclogHandlerClient(ctx context.Context, mux *runtime.ServeMux, cli
 		}
 		forward_Veclog_UndropCollection_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
 	})
+	mux.Handle(http.MethodPost, pattern_Veclog_SetWriteState_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateContext(ctx, mux, req, "/veclog.v1.Veclog/SetWriteState", runtime.WithHTTPPathPattern("/v1/collections/{collection}/write-state"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := request_Veclog_SetWriteState_0(annotatedContext, inboundMarshaler, client, req, pathParams)
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Veclog_SetWriteState_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
+	mux.Handle(http.MethodPost, pattern_Veclog_RecordMirrorCheckpoint_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateContext(ctx, mux, req, "/veclog.v1.Veclog/RecordMirrorCheckpoint", runtime.WithHTTPPathPattern("/v1/collections/{collection}/mirror-checkpoint"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := request_Veclog_RecordMirrorCheckpoint_0(annotatedContext, inboundMarshaler, client, req, pathParams)
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Veclog_RecordMirrorCheckpoint_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
 	return nil
 }
 
 var (
-	pattern_Veclog_CreateCollection_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "collections"}, ""))
-	pattern_Veclog_BeginCall_0             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "calls"}, ""))
-	pattern_Veclog_ListCollections_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "collections"}, ""))
-	pattern_Veclog_DescribeCollection_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "collections", "name"}, ""))
-	pattern_Veclog_DropCollection_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "collections", "name"}, ""))
-	pattern_Veclog_DropCollection_1        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "name", "drop"}, ""))
-	pattern_Veclog_SetTombstoneRetention_0 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "tombstone-retention"}, ""))
-	pattern_Veclog_SetAlias_0              = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "aliases", "alias"}, ""))
-	pattern_Veclog_ListAliases_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "aliases"}, ""))
-	pattern_Veclog_DeleteAlias_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "aliases", "alias"}, ""))
-	pattern_Veclog_Insert_0                = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "insert"}, ""))
-	pattern_Veclog_Update_0                = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "update"}, ""))
-	pattern_Veclog_Delete_0                = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "delete"}, ""))
-	pattern_Veclog_GetWriteTicket_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "write-ticket"}, ""))
-	pattern_Veclog_CloseProducer_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "close-producer"}, ""))
-	pattern_Veclog_Search_0                = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "search"}, ""))
-	pattern_Veclog_BatchSearch_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "batch-search"}, ""))
-	pattern_Veclog_Get_0                   = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "get"}, ""))
-	pattern_Veclog_Scan_0                  = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "scan"}, ""))
-	pattern_Veclog_Count_0                 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "count"}, ""))
-	pattern_Veclog_Changes_0               = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "changes"}, ""))
-	pattern_Veclog_Flush_0                 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "flush"}, ""))
-	pattern_Veclog_CreateIndex_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "index"}, ""))
-	pattern_Veclog_DescribeIndex_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "index"}, ""))
-	pattern_Veclog_DropIndex_0             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "index"}, ""))
-	pattern_Veclog_ListShards_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "shards"}, ""))
-	pattern_Veclog_Explain_0               = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "explain"}, ""))
-	pattern_Veclog_GetStatus_0             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "status"}, ""))
-	pattern_Veclog_GetStatus_1             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "status"}, ""))
-	pattern_Veclog_DrainNode_0             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "nodes", "node", "drain"}, ""))
-	pattern_Veclog_CreateSnapshot_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "snapshots"}, ""))
-	pattern_Veclog_ListSnapshots_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "snapshots"}, ""))
-	pattern_Veclog_ListSnapshots_1         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "snapshots"}, ""))
-	pattern_Veclog_DeleteSnapshot_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3, 1, 0, 4, 1, 5, 4}, []string{"v1", "collections", "collection", "snapshots", "name"}, ""))
-	pattern_Veclog_SetSnapshotSchedule_0   = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "snapshot-schedule"}, ""))
-	pattern_Veclog_RestoreSnapshot_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3, 1, 0, 4, 1, 5, 4, 2, 5}, []string{"v1", "collections", "collection", "snapshots", "name", "restore"}, ""))
-	pattern_Veclog_UndropCollection_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "name", "undrop"}, ""))
+	pattern_Veclog_CreateCollection_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "collections"}, ""))
+	pattern_Veclog_BeginCall_0              = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "calls"}, ""))
+	pattern_Veclog_ListCollections_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "collections"}, ""))
+	pattern_Veclog_DescribeCollection_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "collections", "name"}, ""))
+	pattern_Veclog_DropCollection_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "collections", "name"}, ""))
+	pattern_Veclog_DropCollection_1         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "name", "drop"}, ""))
+	pattern_Veclog_SetTombstoneRetention_0  = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "tombstone-retention"}, ""))
+	pattern_Veclog_SetAlias_0               = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "aliases", "alias"}, ""))
+	pattern_Veclog_ListAliases_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "aliases"}, ""))
+	pattern_Veclog_DeleteAlias_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "aliases", "alias"}, ""))
+	pattern_Veclog_Insert_0                 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "insert"}, ""))
+	pattern_Veclog_Update_0                 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "update"}, ""))
+	pattern_Veclog_Delete_0                 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "delete"}, ""))
+	pattern_Veclog_GetWriteTicket_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "write-ticket"}, ""))
+	pattern_Veclog_CloseProducer_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "close-producer"}, ""))
+	pattern_Veclog_Search_0                 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "search"}, ""))
+	pattern_Veclog_BatchSearch_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "batch-search"}, ""))
+	pattern_Veclog_Get_0                    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "get"}, ""))
+	pattern_Veclog_Scan_0                   = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "scan"}, ""))
+	pattern_Veclog_Count_0                  = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "count"}, ""))
+	pattern_Veclog_Changes_0                = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "changes"}, ""))
+	pattern_Veclog_Flush_0                  = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "flush"}, ""))
+	pattern_Veclog_CreateIndex_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "index"}, ""))
+	pattern_Veclog_DescribeIndex_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "index"}, ""))
+	pattern_Veclog_DropIndex_0              = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "index"}, ""))
+	pattern_Veclog_ListShards_0             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "shards"}, ""))
+	pattern_Veclog_Explain_0                = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "explain"}, ""))
+	pattern_Veclog_GetStatus_0              = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "status"}, ""))
+	pattern_Veclog_GetStatus_1              = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "status"}, ""))
+	pattern_Veclog_DrainNode_0              = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "nodes", "node", "drain"}, ""))
+	pattern_Veclog_CreateSnapshot_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "snapshots"}, ""))
+	pattern_Veclog_ListSnapshots_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "snapshots"}, ""))
+	pattern_Veclog_ListSnapshots_1          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "snapshots"}, ""))
+	pattern_Veclog_DeleteSnapshot_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3, 1, 0, 4, 1, 5, 4}, []string{"v1", "collections", "collection", "snapshots", "name"}, ""))
+	pattern_Veclog_SetSnapshotSchedule_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "snapshot-schedule"}, ""))
+	pattern_Veclog_RestoreSnapshot_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3, 1, 0, 4, 1, 5, 4, 2, 5}, []string{"v1", "collections", "collection", "snapshots", "name", "restore"}, ""))
+	pattern_Veclog_UndropCollection_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "name", "undrop"}, ""))
+	pattern_Veclog_SetWriteState_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "write-state"}, ""))
+	pattern_Veclog_RecordMirrorCheckpoint_0 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "collections", "collection", "mirror-checkpoint"}, ""))
 )
 
 var (
-	forward_Veclog_CreateCollection_0      = runtime.ForwardResponseMessage
-	forward_Veclog_BeginCall_0             = runtime.ForwardResponseMessage
-	forward_Veclog_ListCollections_0       = runtime.ForwardResponseMessage
-	forward_Veclog_DescribeCollection_0    = runtime.ForwardResponseMessage
-	forward_Veclog_DropCollection_0        = runtime.ForwardResponseMessage
-	forward_Veclog_DropCollection_1        = runtime.ForwardResponseMessage
-	forward_Veclog_SetTombstoneRetention_0 = runtime.ForwardResponseMessage
-	forward_Veclog_SetAlias_0              = runtime.ForwardResponseMessage
-	forward_Veclog_ListAliases_0           = runtime.ForwardResponseMessage
-	forward_Veclog_DeleteAlias_0           = runtime.ForwardResponseMessage
-	forward_Veclog_Insert_0                = runtime.ForwardResponseMessage
-	forward_Veclog_Update_0                = runtime.ForwardResponseMessage
-	forward_Veclog_Delete_0                = runtime.ForwardResponseMessage
-	forward_Veclog_GetWriteTicket_0        = runtime.ForwardResponseMessage
-	forward_Veclog_CloseProducer_0         = runtime.ForwardResponseMessage
-	forward_Veclog_Search_0                = runtime.ForwardResponseMessage
-	forward_Veclog_BatchSearch_0           = runtime.ForwardResponseMessage
-	forward_Veclog_Get_0                   = runtime.ForwardResponseMessage
-	forward_Veclog_Scan_0                  = runtime.ForwardResponseMessage
-	forward_Veclog_Count_0                 = runtime.ForwardResponseMessage
-	forward_Veclog_Changes_0               = runtime.ForwardResponseMessage
-	forward_Veclog_Flush_0                 = runtime.ForwardResponseMessage
-	forward_Veclog_CreateIndex_0           = runtime.ForwardResponseMessage
-	forward_Veclog_DescribeIndex_0         = runtime.ForwardResponseMessage
-	forward_Veclog_DropIndex_0             = runtime.ForwardResponseMessage
-	forward_Veclog_ListShards_0            = runtime.ForwardResponseMessage
-	forward_Veclog_Explain_0               = runtime.ForwardResponseMessage
-	forward_Veclog_GetStatus_0             = runtime.ForwardResponseMessage
-	forward_Veclog_GetStatus_1             = runtime.ForwardResponseMessage
-	forward_Veclog_DrainNode_0             = runtime.ForwardResponseMessage
-	forward_Veclog_CreateSnapshot_0        = runtime.ForwardResponseMessage
-	forward_Veclog_ListSnapshots_0         = runtime.ForwardResponseMessage
-	forward_Veclog_ListSnapshots_1         = runtime.ForwardResponseMessage
-	forward_Veclog_DeleteSnapshot_0        = runtime.ForwardResponseMessage
-	forward_Veclog_SetSnapshotSchedule_0   = runtime.ForwardResponseMessage
-	forward_Veclog_RestoreSnapshot_0       = runtime.ForwardResponseMessage
-	forward_Veclog_UndropCollection_0      = runtime.ForwardResponseMessage
+	forward_Veclog_CreateCollection_0       = runtime.ForwardResponseMessage
+	forward_Veclog_BeginCall_0              = runtime.ForwardResponseMessage
+	forward_Veclog_ListCollections_0        = runtime.ForwardResponseMessage
+	forward_Veclog_DescribeCollection_0     = runtime.ForwardResponseMessage
+	forward_Veclog_DropCollection_0         = runtime.ForwardResponseMessage
+	forward_Veclog_DropCollection_1         = runtime.ForwardResponseMessage
+	forward_Veclog_SetTombstoneRetention_0  = runtime.ForwardResponseMessage
+	forward_Veclog_SetAlias_0               = runtime.ForwardResponseMessage
+	forward_Veclog_ListAliases_0            = runtime.ForwardResponseMessage
+	forward_Veclog_DeleteAlias_0            = runtime.ForwardResponseMessage
+	forward_Veclog_Insert_0                 = runtime.ForwardResponseMessage
+	forward_Veclog_Update_0                 = runtime.ForwardResponseMessage
+	forward_Veclog_Delete_0                 = runtime.ForwardResponseMessage
+	forward_Veclog_GetWriteTicket_0         = runtime.ForwardResponseMessage
+	forward_Veclog_CloseProducer_0          = runtime.ForwardResponseMessage
+	forward_Veclog_Search_0                 = runtime.ForwardResponseMessage
+	forward_Veclog_BatchSearch_0            = runtime.ForwardResponseMessage
+	forward_Veclog_Get_0                    = runtime.ForwardResponseMessage
+	forward_Veclog_Scan_0                   = runtime.ForwardResponseMessage
+	forward_Veclog_Count_0                  = runtime.ForwardResponseMessage
+	forward_Veclog_Changes_0                = runtime.ForwardResponseMessage
+	forward_Veclog_Flush_0                  = runtime.ForwardResponseMessage
+	forward_Veclog_CreateIndex_0            = runtime.ForwardResponseMessage
+	forward_Veclog_DescribeIndex_0          = runtime.ForwardResponseMessage
+	forward_Veclog_DropIndex_0              = runtime.ForwardResponseMessage
+	forward_Veclog_ListShards_0             = runtime.ForwardResponseMessage
+	forward_Veclog_Explain_0                = runtime.ForwardResponseMessage
+	forward_Veclog_GetStatus_0              = runtime.ForwardResponseMessage
+	forward_Veclog_GetStatus_1              = runtime.ForwardResponseMessage
+	forward_Veclog_DrainNode_0              = runtime.ForwardResponseMessage
+	forward_Veclog_CreateSnapshot_0         = runtime.ForwardResponseMessage
+	forward_Veclog_ListSnapshots_0          = runtime.ForwardResponseMessage
+	forward_Veclog_ListSnapshots_1          = runtime.ForwardResponseMessage
+	forward_Veclog_DeleteSnapshot_0         = runtime.ForwardResponseMessage
+	forward_Veclog_SetSnapshotSchedule_0    = runtime.ForwardResponseMessage
+	forward_Veclog_RestoreSnapshot_0        = runtime.ForwardResponseMessage
+	forward_Veclog_UndropCollection_0       = runtime.ForwardResponseMessage
+	forward_Veclog_SetWriteState_0          = runtime.ForwardResponseMessage
+	forward_Veclog_RecordMirrorCheckpoint_0 = runtime.ForwardResponseMessage
 )

@@ -19,50 +19,52 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Veclog_CreateCollection_FullMethodName      = "/veclog.v1.Veclog/CreateCollection"
-	Veclog_BeginCall_FullMethodName             = "/veclog.v1.Veclog/BeginCall"
-	Veclog_ListCollections_FullMethodName       = "/veclog.v1.Veclog/ListCollections"
-	Veclog_DescribeCollection_FullMethodName    = "/veclog.v1.Veclog/DescribeCollection"
-	Veclog_DropCollection_FullMethodName        = "/veclog.v1.Veclog/DropCollection"
-	Veclog_SetTombstoneRetention_FullMethodName = "/veclog.v1.Veclog/SetTombstoneRetention"
-	Veclog_SetAlias_FullMethodName              = "/veclog.v1.Veclog/SetAlias"
-	Veclog_ListAliases_FullMethodName           = "/veclog.v1.Veclog/ListAliases"
-	Veclog_DeleteAlias_FullMethodName           = "/veclog.v1.Veclog/DeleteAlias"
-	Veclog_Insert_FullMethodName                = "/veclog.v1.Veclog/Insert"
-	Veclog_Update_FullMethodName                = "/veclog.v1.Veclog/Update"
-	Veclog_Delete_FullMethodName                = "/veclog.v1.Veclog/Delete"
-	Veclog_WriteStream_FullMethodName           = "/veclog.v1.Veclog/WriteStream"
-	Veclog_GetWriteTicket_FullMethodName        = "/veclog.v1.Veclog/GetWriteTicket"
-	Veclog_CloseProducer_FullMethodName         = "/veclog.v1.Veclog/CloseProducer"
-	Veclog_Search_FullMethodName                = "/veclog.v1.Veclog/Search"
-	Veclog_BatchSearch_FullMethodName           = "/veclog.v1.Veclog/BatchSearch"
-	Veclog_Get_FullMethodName                   = "/veclog.v1.Veclog/Get"
-	Veclog_Scan_FullMethodName                  = "/veclog.v1.Veclog/Scan"
-	Veclog_Count_FullMethodName                 = "/veclog.v1.Veclog/Count"
-	Veclog_Changes_FullMethodName               = "/veclog.v1.Veclog/Changes"
-	Veclog_ExportShard_FullMethodName           = "/veclog.v1.Veclog/ExportShard"
-	Veclog_Flush_FullMethodName                 = "/veclog.v1.Veclog/Flush"
-	Veclog_CreateIndex_FullMethodName           = "/veclog.v1.Veclog/CreateIndex"
-	Veclog_DescribeIndex_FullMethodName         = "/veclog.v1.Veclog/DescribeIndex"
-	Veclog_DropIndex_FullMethodName             = "/veclog.v1.Veclog/DropIndex"
-	Veclog_ListShards_FullMethodName            = "/veclog.v1.Veclog/ListShards"
-	Veclog_Explain_FullMethodName               = "/veclog.v1.Veclog/Explain"
-	Veclog_GetStatus_FullMethodName             = "/veclog.v1.Veclog/GetStatus"
-	Veclog_DrainNode_FullMethodName             = "/veclog.v1.Veclog/DrainNode"
-	Veclog_CreateSnapshot_FullMethodName        = "/veclog.v1.Veclog/CreateSnapshot"
-	Veclog_ListSnapshots_FullMethodName         = "/veclog.v1.Veclog/ListSnapshots"
-	Veclog_DeleteSnapshot_FullMethodName        = "/veclog.v1.Veclog/DeleteSnapshot"
-	Veclog_SetSnapshotSchedule_FullMethodName   = "/veclog.v1.Veclog/SetSnapshotSchedule"
-	Veclog_RestoreSnapshot_FullMethodName       = "/veclog.v1.Veclog/RestoreSnapshot"
-	Veclog_UndropCollection_FullMethodName      = "/veclog.v1.Veclog/UndropCollection"
-	Veclog_ReadSnapshotObject_FullMethodName    = "/veclog.v1.Veclog/ReadSnapshotObject"
-	Veclog_RecordBackupTarget_FullMethodName    = "/veclog.v1.Veclog/RecordBackupTarget"
-	Veclog_GetRestoreState_FullMethodName       = "/veclog.v1.Veclog/GetRestoreState"
-	Veclog_BeginRestore_FullMethodName          = "/veclog.v1.Veclog/BeginRestore"
-	Veclog_WriteRestoreObject_FullMethodName    = "/veclog.v1.Veclog/WriteRestoreObject"
-	Veclog_CommitRestoreShard_FullMethodName    = "/veclog.v1.Veclog/CommitRestoreShard"
-	Veclog_CompleteRestore_FullMethodName       = "/veclog.v1.Veclog/CompleteRestore"
-	Veclog_RecordImport_FullMethodName          = "/veclog.v1.Veclog/RecordImport"
+	Veclog_CreateCollection_FullMethodName       = "/veclog.v1.Veclog/CreateCollection"
+	Veclog_BeginCall_FullMethodName              = "/veclog.v1.Veclog/BeginCall"
+	Veclog_ListCollections_FullMethodName        = "/veclog.v1.Veclog/ListCollections"
+	Veclog_DescribeCollection_FullMethodName     = "/veclog.v1.Veclog/DescribeCollection"
+	Veclog_DropCollection_FullMethodName         = "/veclog.v1.Veclog/DropCollection"
+	Veclog_SetTombstoneRetention_FullMethodName  = "/veclog.v1.Veclog/SetTombstoneRetention"
+	Veclog_SetAlias_FullMethodName               = "/veclog.v1.Veclog/SetAlias"
+	Veclog_ListAliases_FullMethodName            = "/veclog.v1.Veclog/ListAliases"
+	Veclog_DeleteAlias_FullMethodName            = "/veclog.v1.Veclog/DeleteAlias"
+	Veclog_Insert_FullMethodName                 = "/veclog.v1.Veclog/Insert"
+	Veclog_Update_FullMethodName                 = "/veclog.v1.Veclog/Update"
+	Veclog_Delete_FullMethodName                 = "/veclog.v1.Veclog/Delete"
+	Veclog_WriteStream_FullMethodName            = "/veclog.v1.Veclog/WriteStream"
+	Veclog_GetWriteTicket_FullMethodName         = "/veclog.v1.Veclog/GetWriteTicket"
+	Veclog_CloseProducer_FullMethodName          = "/veclog.v1.Veclog/CloseProducer"
+	Veclog_Search_FullMethodName                 = "/veclog.v1.Veclog/Search"
+	Veclog_BatchSearch_FullMethodName            = "/veclog.v1.Veclog/BatchSearch"
+	Veclog_Get_FullMethodName                    = "/veclog.v1.Veclog/Get"
+	Veclog_Scan_FullMethodName                   = "/veclog.v1.Veclog/Scan"
+	Veclog_Count_FullMethodName                  = "/veclog.v1.Veclog/Count"
+	Veclog_Changes_FullMethodName                = "/veclog.v1.Veclog/Changes"
+	Veclog_ExportShard_FullMethodName            = "/veclog.v1.Veclog/ExportShard"
+	Veclog_Flush_FullMethodName                  = "/veclog.v1.Veclog/Flush"
+	Veclog_CreateIndex_FullMethodName            = "/veclog.v1.Veclog/CreateIndex"
+	Veclog_DescribeIndex_FullMethodName          = "/veclog.v1.Veclog/DescribeIndex"
+	Veclog_DropIndex_FullMethodName              = "/veclog.v1.Veclog/DropIndex"
+	Veclog_ListShards_FullMethodName             = "/veclog.v1.Veclog/ListShards"
+	Veclog_Explain_FullMethodName                = "/veclog.v1.Veclog/Explain"
+	Veclog_GetStatus_FullMethodName              = "/veclog.v1.Veclog/GetStatus"
+	Veclog_DrainNode_FullMethodName              = "/veclog.v1.Veclog/DrainNode"
+	Veclog_CreateSnapshot_FullMethodName         = "/veclog.v1.Veclog/CreateSnapshot"
+	Veclog_ListSnapshots_FullMethodName          = "/veclog.v1.Veclog/ListSnapshots"
+	Veclog_DeleteSnapshot_FullMethodName         = "/veclog.v1.Veclog/DeleteSnapshot"
+	Veclog_SetSnapshotSchedule_FullMethodName    = "/veclog.v1.Veclog/SetSnapshotSchedule"
+	Veclog_RestoreSnapshot_FullMethodName        = "/veclog.v1.Veclog/RestoreSnapshot"
+	Veclog_UndropCollection_FullMethodName       = "/veclog.v1.Veclog/UndropCollection"
+	Veclog_ReadSnapshotObject_FullMethodName     = "/veclog.v1.Veclog/ReadSnapshotObject"
+	Veclog_RecordBackupTarget_FullMethodName     = "/veclog.v1.Veclog/RecordBackupTarget"
+	Veclog_GetRestoreState_FullMethodName        = "/veclog.v1.Veclog/GetRestoreState"
+	Veclog_BeginRestore_FullMethodName           = "/veclog.v1.Veclog/BeginRestore"
+	Veclog_WriteRestoreObject_FullMethodName     = "/veclog.v1.Veclog/WriteRestoreObject"
+	Veclog_CommitRestoreShard_FullMethodName     = "/veclog.v1.Veclog/CommitRestoreShard"
+	Veclog_CompleteRestore_FullMethodName        = "/veclog.v1.Veclog/CompleteRestore"
+	Veclog_RecordImport_FullMethodName           = "/veclog.v1.Veclog/RecordImport"
+	Veclog_SetWriteState_FullMethodName          = "/veclog.v1.Veclog/SetWriteState"
+	Veclog_RecordMirrorCheckpoint_FullMethodName = "/veclog.v1.Veclog/RecordMirrorCheckpoint"
 )
 
 // VeclogClient is the client API for Veclog service.
@@ -158,6 +160,10 @@ type VeclogClient interface {
 	CompleteRestore(ctx context.Context, in *CompleteRestoreRequest, opts ...grpc.CallOption) (*CompleteRestoreResponse, error)
 	// Lets runs of `veclog import` find each other. gRPC only.
 	RecordImport(ctx context.Context, in *RecordImportRequest, opts ...grpc.CallOption) (*RecordImportResponse, error)
+	// Promotes, demotes or fences a collection. It returns once the log of every shard enforces the new mode.
+	SetWriteState(ctx context.Context, in *SetWriteStateRequest, opts ...grpc.CallOption) (*WriteState, error)
+	// Stores or reads the progress of `veclog mirror` in its target's cluster.
+	RecordMirrorCheckpoint(ctx context.Context, in *RecordMirrorCheckpointRequest, opts ...grpc.CallOption) (*MirrorCheckpoint, error)
 }
 
 type veclogClient struct {
@@ -623,6 +629,26 @@ func (c *veclogClient) RecordImport(ctx context.Context, in *RecordImportRequest
 	return out, nil
 }
 
+func (c *veclogClient) SetWriteState(ctx context.Context, in *SetWriteStateRequest, opts ...grpc.CallOption) (*WriteState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteState)
+	err := c.cc.Invoke(ctx, Veclog_SetWriteState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) RecordMirrorCheckpoint(ctx context.Context, in *RecordMirrorCheckpointRequest, opts ...grpc.CallOption) (*MirrorCheckpoint, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MirrorCheckpoint)
+	err := c.cc.Invoke(ctx, Veclog_RecordMirrorCheckpoint_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // VeclogServer is the server API for Veclog service.
 // All implementations must embed UnimplementedVeclogServer
 // for forward compatibility.
@@ -716,6 +742,10 @@ type VeclogServer interface {
 	CompleteRestore(context.Context, *CompleteRestoreRequest) (*CompleteRestoreResponse, error)
 	// Lets runs of `veclog import` find each other. gRPC only.
 	RecordImport(context.Context, *RecordImportRequest) (*RecordImportResponse, error)
+	// Promotes, demotes or fences a collection. It returns once the log of every shard enforces the new mode.
+	SetWriteState(context.Context, *SetWriteStateRequest) (*WriteState, error)
+	// Stores or reads the progress of `veclog mirror` in its target's cluster.
+	RecordMirrorCheckpoint(context.Context, *RecordMirrorCheckpointRequest) (*MirrorCheckpoint, error)
 	mustEmbedUnimplementedVeclogServer()
 }
 
@@ -857,6 +887,12 @@ func (UnimplementedVeclogServer) CompleteRestore(context.Context, *CompleteResto
 }
 func (UnimplementedVeclogServer) RecordImport(context.Context, *RecordImportRequest) (*RecordImportResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordImport not implemented")
+}
+func (UnimplementedVeclogServer) SetWriteState(context.Context, *SetWriteStateRequest) (*WriteState, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetWriteState not implemented")
+}
+func (UnimplementedVeclogServer) RecordMirrorCheckpoint(context.Context, *RecordMirrorCheckpointRequest) (*MirrorCheckpoint, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordMirrorCheckpoint not implemented")
 }
 func (UnimplementedVeclogServer) mustEmbedUnimplementedVeclogServer() {}
 func (UnimplementedVeclogServer) testEmbeddedByValue()                {}
@@ -1642,6 +1678,42 @@ func _Veclog_RecordImport_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_SetWriteState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetWriteStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).SetWriteState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_SetWriteState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).SetWriteState(ctx, req.(*SetWriteStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_RecordMirrorCheckpoint_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordMirrorCheckpointRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).RecordMirrorCheckpoint(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_RecordMirrorCheckpoint_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).RecordMirrorCheckpoint(ctx, req.(*RecordMirrorCheckpointRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Veclog_ServiceDesc is the grpc.ServiceDesc for Veclog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1812,6 +1884,14 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecordImport",
 			Handler:    _Veclog_RecordImport_Handler,
+		},
+		{
+			MethodName: "SetWriteState",
+			Handler:    _Veclog_SetWriteState_Handler,
+		},
+		{
+			MethodName: "RecordMirrorCheckpoint",
+			Handler:    _Veclog_RecordMirrorCheckpoint_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -27,6 +27,8 @@ func newCollectionCommand() *cobra.Command {
 			Use: "tombstone-retention NAME DURATION", Short: "Set for how long the key and version of a delete are kept; 0 keeps none", Args: requireArguments,
 			Example: "  veclog collection tombstone-retention photos 168h",
 		}, setTombstoneRetention),
+		newPromoteCollectionCommand(),
+		newDemoteCollectionCommand(),
 		newDropCollectionCommand(),
 		newUndropCollectionCommand(),
 	)
@@ -102,6 +104,9 @@ func describeCollection(ctx context.Context, c *client.Client, output *printer, 
 
 func buildCollectionDetails(collection client.Collection) [][]any {
 	table := buildCollectionTable(collection)
+	if state := collection.WriteState; state.Mode != client.Writable || state.IsPending {
+		table = append(table, nil, []any{formatWriteState(collection.Name, state)})
+	}
 	if collection.TombstoneRetention != 0 {
 		table[0], table[1] = append(table[0], "TOMBSTONE RETENTION"), append(table[1], collection.TombstoneRetention)
 	}
@@ -125,7 +130,7 @@ func getCollectionFields(collection client.Collection) map[string]any {
 	return map[string]any{
 		"name": collection.Name, "dimension": collection.Dimension, "metric": collection.Metric, "shard_count": collection.ShardCount,
 		"seal_interval": formatJSONDuration(collection.SealInterval), "log_group_count": collection.LogGroupCount, "id": collection.ID,
-		"vector_type": collection.VectorType, "attribute_types": attributeTypes, "tombstone_retention": tombstoneRetention,
+		"vector_type": collection.VectorType, "attribute_types": attributeTypes, "write_state": collection.WriteState, "tombstone_retention": tombstoneRetention,
 	}
 }
 

@@ -64,32 +64,37 @@ func (c *Catalog) CreateAlias(ctx context.Context, aliasName, collectionName str
 
 func (c *Catalog) putAlias(ctx context.Context, aliasName, collectionName string, publish PublishAliases, allowsSwitch bool) (target *metapb.Collection, _ error) {
 	targetID, err := c.commitAliasChange(ctx, aliasName, publish, func(next *change) error {
-		previous, target := next.readState.Aliases[aliasName], next.readState.CollectionsByName[collectionName]
-		switch next.resultID = target.GetId(); {
-		case next.readState.CollectionsByName[aliasName] != nil:
-			return fmt.Errorf("%w: %q is the name of a collection", ErrConflict, aliasName)
-		case target == nil:
-			return ErrNotFound
-		case previous != nil && previous.Collection != collectionName && !allowsSwitch:
-			return fmt.Errorf("%w: alias %q names another collection", ErrConflict, aliasName)
-		case previous == nil && len(next.readState.Aliases) >= MaxAliasCount:
-			return fmt.Errorf("%w: the cluster has its limit of %d aliases", ErrConflict, MaxAliasCount)
-		case next.readState.nameHolders[aliasName] != 0:
-			return errNameReserved
-		}
-		targetIDs := slices.Clone(previous.GetTargetIds())
-		for _, added := range []*metapb.Collection{next.readState.ResolveName(aliasName), target} {
-			if added != nil {
-				targetIDs = append(slices.DeleteFunc(targetIDs, func(id uint64) bool { return id == added.Id }), added.Id)
-			}
-		}
-		alias := &metapb.Alias{Collection: collectionName, TargetIds: targetIDs[max(0, len(targetIDs)-maxAliasTargetCount):]}
-		if !alias.EqualVT(previous) {
-			next.putMessage(aliasPrefix+aliasName, alias)
-		}
-		return nil
+		return next.putAlias(aliasName, collectionName, allowsSwitch)
 	})
 	return &metapb.Collection{Name: collectionName, Id: targetID}, err
+}
+
+// putAlias sets resultID to the ID of the target.
+func (c *change) putAlias(aliasName, collectionName string, allowsSwitch bool) error {
+	previous, target := c.readState.Aliases[aliasName], c.readState.CollectionsByName[collectionName]
+	switch c.resultID = target.GetId(); {
+	case c.readState.CollectionsByName[aliasName] != nil:
+		return fmt.Errorf("%w: %q is the name of a collection", ErrConflict, aliasName)
+	case target == nil:
+		return ErrNotFound
+	case previous != nil && previous.Collection != collectionName && !allowsSwitch:
+		return fmt.Errorf("%w: alias %q names another collection", ErrConflict, aliasName)
+	case previous == nil && len(c.readState.Aliases) >= MaxAliasCount:
+		return fmt.Errorf("%w: the cluster has its limit of %d aliases", ErrConflict, MaxAliasCount)
+	case c.readState.nameHolders[aliasName] != 0:
+		return errNameReserved
+	}
+	targetIDs := slices.Clone(previous.GetTargetIds())
+	for _, added := range []*metapb.Collection{c.readState.ResolveName(aliasName), target} {
+		if added != nil {
+			targetIDs = append(slices.DeleteFunc(targetIDs, func(id uint64) bool { return id == added.Id }), added.Id)
+		}
+	}
+	alias := &metapb.Alias{Collection: collectionName, TargetIds: targetIDs[max(0, len(targetIDs)-maxAliasTargetCount):]}
+	if !alias.EqualVT(previous) {
+		c.putMessage(aliasPrefix+aliasName, alias)
+	}
+	return nil
 }
 
 // DeleteAlias deletes an alias, if it exists.

@@ -49,6 +49,8 @@ type CatalogState struct {
 	Indexes map[uint64]*metapb.Index
 	// ChangedTombstoneRetentions overrides the values in Collections. GetTombstoneRetention combines both.
 	ChangedTombstoneRetentions map[uint64]time.Duration
+	// WriteStates lacks a collection that has always been writable.
+	WriteStates map[uint64]*metapb.WriteState
 	// Fenced holds the collections that `veclog recover` has begun to replace. They acknowledge no write.
 	Fenced map[uint64]bool
 	// Replacing holds the collections with a metapb.ReplacementFence. They acknowledge no write.
@@ -136,6 +138,7 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		Placements:          map[uint64]*metapb.Placement{},
 		PlacementRevisions:  map[uint64]int64{},
 		Indexes:             map[uint64]*metapb.Index{},
+		WriteStates:         map[uint64]*metapb.WriteState{},
 		Fenced:              map[uint64]bool{},
 		Replacing:           map[uint64]bool{},
 		Dropped:             map[uint64]bool{},
@@ -251,6 +254,10 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 		id, idErr := parseCollectionID(name)
 		nanoseconds, err := strconv.ParseInt(string(value), 10, 64)
 		return func(s *CatalogState) { s.ChangedTombstoneRetentions[id] = time.Duration(nanoseconds) }, errors.Join(idErr, err)
+	case writeStatePrefix:
+		id, err := parseCollectionID(name)
+		state := &metapb.WriteState{}
+		return func(s *CatalogState) { s.WriteStates[id] = state }, errors.Join(err, state.UnmarshalVT(value))
 	case restorePrefix:
 		restore := &metapb.Restore{}
 		return func(s *CatalogState) {

@@ -28,6 +28,8 @@ const (
 	expiryClockKey      = catalogPrefix + "expiry-clock"
 	// tombstoneRetentionPrefix holds the retentions that were set after the creation of their collections.
 	tombstoneRetentionPrefix = catalogPrefix + "tombstone-retentions/"
+	// writeStatePrefix holds the collections that have been the source of a switch, or a standby.
+	writeStatePrefix = catalogPrefix + "write-states/"
 	// aliasAnnouncementPrefix holds the names of the aliases that are about to be switched or deleted.
 	aliasAnnouncementPrefix = catalogPrefix + "alias-announcements/"
 	// aliasDeletionKey records the revision of the last deletion of an alias, of the last announcement, or of EndAliasLeases.
@@ -46,6 +48,8 @@ const (
 	restoreSourcePrefix = "/veclog/restored/"
 	importPrefix        = "/veclog/imports/"
 	callPrefix          = "/veclog/calls/"
+	// mirrorCheckpointPrefix holds the progress of the mirror of each standby.
+	mirrorCheckpointPrefix = "/veclog/mirror-checkpoints/"
 	// The version of callCounterKey selects the key of the next call.
 	callCounterKey = "/veclog/call-counter"
 )

@@ -37,6 +37,8 @@ type Error struct {
 	Position                 string
 	WriteTicket              *veclogv1.WriteTicket
 	IsFenceMissing           bool
+	// IsWriteFenced means that a write fence has definitely refused every row that is not acknowledged. It is not sent.
+	IsWriteFenced bool
 }
 
 // New returns an error with a formatted message.

@@ -235,7 +235,14 @@ func (c *CollectionCache) IsNameDropped(target *Collection) bool {
 	return state.IsDropped(target.Schema.Id) && len(state.CollectionsByName[target.Schema.Name].GetInitialPositions()) == 0
 }
 
-// DescribeSchema returns the public form of schema.
+// DescribeCollection is DescribeSchema with the settings that state has changed since the collection's creation.
+func DescribeCollection(state *metastore.CatalogState, schema *metapb.Collection) *veclogv1.Collection {
+	described := DescribeSchema(state.ApplyTombstoneRetention(schema))
+	described.WriteState = DescribeWriteState(state.WriteStates[schema.Id])
+	return described
+}
+
+// DescribeSchema returns the public form of a new collection with schema.
 func DescribeSchema(schema *metapb.Collection) *veclogv1.Collection {
 	described := &veclogv1.Collection{
 		Name:           schema.Name,
@@ -247,6 +254,7 @@ func DescribeSchema(schema *metapb.Collection) *veclogv1.Collection {
 		Id:             shard.FormatCollectionID(schema.Id),
 		LogGroupCount:  schema.LogGroupCount,
 		AttributeTypes: getAttributeTypes(schema),
+		WriteState:     DescribeWriteState(nil),
 	}
 	if schema.TombstoneRetentionNs != 0 {
 		described.TombstoneRetention = durationpb.New(time.Duration(schema.TombstoneRetentionNs))

@@ -122,7 +122,7 @@ func (a *administrator) createCollection(ctx context.Context, request *veclogv1.
 		cause := apierror.Convert(err)
 		return nil, apierror.New(cause.Code, "collection %q was created but is not usable: %v", schema.Name, cause)
 	}
-	return backend.DescribeSchema(a.Catalog.GetState().ApplyTombstoneRetention(schema)), nil
+	return backend.DescribeCollection(a.Catalog.GetState(), schema), nil
 }
 
 // storeSchema runs for one create at a time, because concurrent transactions would only make each other repeat.
@@ -174,7 +174,7 @@ func (a *administrator) listCollections(ctx context.Context, _ *veclogv1.ListCol
 	schemas, response := state.CollectionsByName, &veclogv1.ListCollectionsResponse{}
 	for _, name := range slices.Sorted(maps.Keys(schemas)) {
 		if security.GetGrant(ctx).CoversName(name) {
-			response.Collections = append(response.Collections, backend.DescribeSchema(state.ApplyTombstoneRetention(schemas[name])))
+			response.Collections = append(response.Collections, backend.DescribeCollection(state, schemas[name]))
 		}
 	}
 	return response, nil
@@ -186,7 +186,7 @@ func (a *administrator) describeCollection(ctx context.Context, request *veclogv
 		if err != nil {
 			return nil, err
 		}
-		return backend.DescribeSchema(a.Catalog.GetState().ApplyTombstoneRetention(target.Schema)), nil
+		return backend.DescribeCollection(a.Catalog.GetState(), target.Schema), nil
 	}
 	if request.ExpectedId != "" {
 		return nil, apierror.NewInvalid("expected_id: value is %.64q, which requires allow_stale", request.ExpectedId)
@@ -199,7 +199,7 @@ func (a *administrator) describeCollection(ctx context.Context, request *veclogv
 	if schema == nil {
 		return nil, apierror.NewCollectionNotFound(request.Name)
 	}
-	return backend.DescribeSchema(state.ApplyTombstoneRetention(schema)), nil
+	return backend.DescribeCollection(state, schema), nil
 }
 
 func (a *administrator) listShards(ctx context.Context, request *veclogv1.ListShardsRequest) (*veclogv1.ListShardsResponse, error) {

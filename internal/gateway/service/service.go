@@ -86,6 +86,9 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 
 		"SetTombstoneRetention": admin.acceptCallID(newMethod(security.Admin, control, admin.setTombstoneRetention)),
 
+		"SetWriteState":          admin.acceptCallID(newMethod(security.Admin, control, admin.setWriteState)),
+		"RecordMirrorCheckpoint": newMethod(security.Write, control, admin.recordMirrorCheckpoint),
+
 		"ListSnapshots":       newMethod(security.Read, control, snapshotService.listSnapshots),
 		"CreateSnapshot":      admin.acceptCallID(newMethod(security.Admin, longControl, snapshotService.createSnapshot)),
 		"DeleteSnapshot":      admin.acceptCallID(newMethod(security.Admin, control, snapshotService.deleteSnapshot)),

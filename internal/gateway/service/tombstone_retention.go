@@ -53,5 +53,7 @@ func (a *administrator) setTombstoneRetention(ctx context.Context, request *vecl
 	a.syncGateways(ctx, a.Catalog.GetState())
 	schema := target.Schema.CloneVT()
 	schema.TombstoneRetentionNs = int64(request.Retention.AsDuration())
-	return backend.DescribeSchema(schema), nil
+	described := backend.DescribeSchema(schema)
+	described.WriteState = backend.DescribeWriteState(a.Catalog.GetState().WriteStates[schema.Id])
+	return described, nil
 }

@@ -94,6 +94,7 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest, atte
 	if target.ScopeError != nil && (!attempt.IsIdentified() || isFilterDelete(request)) {
 		return nil, target.ScopeError
 	}
+	w.Collections.WaitForFence(ctx, target)
 	write := w.writeUnconditionally
 	if dependsOnStoredRows(request) {
 		write = w.writeConditionally
@@ -108,7 +109,7 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest, atte
 	case target.ScopeError != nil:
 		return nil, denyUnrecordedWrite(target, request, err)
 	default:
-		return nil, w.identities.ReplaceExpiredTicket(attempt, err)
+		return nil, w.explainFence(request.GetCollection(), target, w.identities.ReplaceExpiredTicket(attempt, err))
 	}
 }
 
@@ -132,7 +133,7 @@ func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reserva
 		return nil, err
 	}
 	target := w.Collections.FindCached(request.GetCollection())
-	if target == nil || !target.MatchesID(request.GetExpectedId()) || attempt.NeedsControlWrites() || dependsOnStoredRows(request) {
+	if target == nil || !target.MatchesID(request.GetExpectedId()) || attempt.NeedsControlWrites() || !w.Collections.IsWritable(target) || dependsOnStoredRows(request) {
 		return nil, ErrMustBlock
 	}
 	prepared, err := w.prepareWrite(target, request, &attempt, reservation, now)

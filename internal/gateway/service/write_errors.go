@@ -10,6 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
@@ -71,6 +72,9 @@ func buildWriteError(prepared *preparedWrite, results []logclient.AppendResult) 
 	}
 	result := apierror.New(code, "%s (of %d rows, %d were refused and %d may still commit)", cause, len(rows), len(refusedRows), len(unknownRows))
 	result.RefusedRows, result.UnknownRows = refusedRows, unknownRows
+	result.IsWriteFenced = len(unknownRows) == 0 && !slices.ContainsFunc(results, func(result logclient.AppendResult) bool {
+		return result.Err != nil && result.Err.Code != logpb.Code_CODE_FENCED
+	})
 	if retryDelay > 0 {
 		result.RetryDelay = retryDelay
 	}

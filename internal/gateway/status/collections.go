@@ -37,7 +37,7 @@ func (r *collectionReport) describe(state *metastore.CatalogState, selection *ve
 	for index := range r.shards {
 		shards[index] = r.shards[index].describe()
 	}
-	collection := backend.DescribeSchema(state.ApplyTombstoneRetention(r.schema))
+	collection := backend.DescribeCollection(state, r.schema)
 	result := &veclogv1.CollectionStatus{Collection: collection, Summary: summarizeShards(shards, r.verdicts), Index: r.index}
 	for name, alias := range state.Aliases {
 		if alias.Collection == r.schema.Name {

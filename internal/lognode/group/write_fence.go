@@ -1,8 +1,6 @@
 package group
 
 import (
-	"time"
-
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
@@ -20,7 +18,7 @@ import (
 // B commits its fence before its first row, so the leader refuses step 3. The retry table is consulted first, so a retry of a
 // write that precedes the fence still gets its position. Unlike an entry of that table, a fence never expires.
 
-var failureFenced = &failure{code: logpb.Code_CODE_FENCED, message: "the collection's role does not admit this writer", retryDelay: 50 * time.Millisecond}
+var failureFenced = &failure{code: logpb.Code_CODE_FENCED, message: "the write fence does not admit this producer"}
 
 // proposeFence makes the fence of header apply to all later proposals and returns true. If a fence with at least that epoch is
 // already in the log, it answers sender instead and returns false.

@@ -8,6 +8,62 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class WriteState(_message.Message):
+    __slots__ = ("mode", "epoch", "peer", "peer_id", "is_pending")
+    MODE_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    PEER_FIELD_NUMBER: _ClassVar[int]
+    PEER_ID_FIELD_NUMBER: _ClassVar[int]
+    IS_PENDING_FIELD_NUMBER: _ClassVar[int]
+    mode: str
+    epoch: int
+    peer: str
+    peer_id: str
+    is_pending: bool
+    def __init__(self, mode: _Optional[str] = ..., epoch: _Optional[int] = ..., peer: _Optional[str] = ..., peer_id: _Optional[str] = ..., is_pending: bool = ...) -> None: ...
+
+class SetWriteStateRequest(_message.Message):
+    __slots__ = ("collection", "mode", "force", "alias", "expected_id", "expected_epoch", "peer", "peer_id", "mirror_producer_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    MODE_FIELD_NUMBER: _ClassVar[int]
+    FORCE_FIELD_NUMBER: _ClassVar[int]
+    ALIAS_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    PEER_FIELD_NUMBER: _ClassVar[int]
+    PEER_ID_FIELD_NUMBER: _ClassVar[int]
+    MIRROR_PRODUCER_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    mode: str
+    force: bool
+    alias: str
+    expected_id: str
+    expected_epoch: int
+    peer: str
+    peer_id: str
+    mirror_producer_id: bytes
+    def __init__(self, collection: _Optional[str] = ..., mode: _Optional[str] = ..., force: bool = ..., alias: _Optional[str] = ..., expected_id: _Optional[str] = ..., expected_epoch: _Optional[int] = ..., peer: _Optional[str] = ..., peer_id: _Optional[str] = ..., mirror_producer_id: _Optional[bytes] = ...) -> None: ...
+
+class MirrorCheckpoint(_message.Message):
+    __slots__ = ("cursors", "has_extra_keys")
+    CURSORS_FIELD_NUMBER: _ClassVar[int]
+    HAS_EXTRA_KEYS_FIELD_NUMBER: _ClassVar[int]
+    cursors: _containers.RepeatedScalarFieldContainer[str]
+    has_extra_keys: bool
+    def __init__(self, cursors: _Optional[_Iterable[str]] = ..., has_extra_keys: bool = ...) -> None: ...
+
+class RecordMirrorCheckpointRequest(_message.Message):
+    __slots__ = ("collection", "expected_id", "mirror_producer_id", "checkpoint")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    MIRROR_PRODUCER_ID_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    expected_id: str
+    mirror_producer_id: bytes
+    checkpoint: MirrorCheckpoint
+    def __init__(self, collection: _Optional[str] = ..., expected_id: _Optional[str] = ..., mirror_producer_id: _Optional[bytes] = ..., checkpoint: _Optional[_Union[MirrorCheckpoint, _Mapping]] = ...) -> None: ...
+
 class Snapshot(_message.Message):
     __slots__ = ("collection", "name", "kind", "create_time", "expire_time", "size_bytes", "collection_id", "id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
@@ -290,7 +346,7 @@ class DrainNodeResponse(_message.Message):
     def __init__(self, remaining_count: _Optional[int] = ...) -> None: ...
 
 class Collection(_message.Message):
-    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "id", "log_group_count", "vector_type", "attribute_types", "tombstone_retention")
+    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "id", "log_group_count", "vector_type", "attribute_types", "write_state", "tombstone_retention")
     class AttributeTypesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -307,6 +363,7 @@ class Collection(_message.Message):
     LOG_GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
     VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTE_TYPES_FIELD_NUMBER: _ClassVar[int]
+    WRITE_STATE_FIELD_NUMBER: _ClassVar[int]
     TOMBSTONE_RETENTION_FIELD_NUMBER: _ClassVar[int]
     name: str
     dimension: int
@@ -317,8 +374,9 @@ class Collection(_message.Message):
     log_group_count: int
     vector_type: str
     attribute_types: _containers.ScalarMap[str, str]
+    write_state: WriteState
     tombstone_retention: _duration_pb2.Duration
-    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., id: _Optional[str] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ..., tombstone_retention: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., id: _Optional[str] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ..., write_state: _Optional[_Union[WriteState, _Mapping]] = ..., tombstone_retention: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
 
 class CreateCollectionRequest(_message.Message):
     __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "log_group_count", "vector_type", "attribute_types", "tombstone_retention")
