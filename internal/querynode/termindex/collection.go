@@ -42,8 +42,11 @@ type Collection struct {
 	restored chan struct{}
 	shards   []atomic.Pointer[Shard]
 	// columns is replaced, never modified.
-	columns         atomic.Pointer[columnSet]
-	metadata        atomic.Pointer[metapb.Index]
+	columns  atomic.Pointer[columnSet]
+	metadata atomic.Pointer[metapb.Index]
+	// text is nil before the first SetTextIndex. textMutex serializes adoptTextColumn.
+	text            atomic.Pointer[textIndex]
+	textMutex       sync.Mutex
 	refusal         atomic.Pointer[failure]
 	memoryByteCount atomic.Int64
 	// Only maintenance uses saver, and then Stop.
@@ -77,6 +80,7 @@ func (n *Node) StartCollection(ctx context.Context, schema *metapb.Collection, d
 	c.startGoroutine(func() {
 		c.restoreState()
 		close(c.restored)
+		c.adoptTextColumn()
 		c.adoptSharedColumns()
 	})
 	return c
@@ -96,6 +100,7 @@ func (c *Collection) startGoroutine(run func()) (isStarted bool) {
 func (c *Collection) WaitUntilStarted(ctx context.Context) error {
 	select {
 	case <-c.restored:
+		c.adoptTextColumn()
 		c.adoptSharedColumns()
 		return nil
 	case <-ctx.Done():
@@ -146,6 +151,9 @@ func (c *Collection) getColumns() []*column { return c.columns.Load().all }
 
 // useColumn notes a lookup. It returns nil if the column cannot be indexed.
 func (c *Collection) useColumn(key termquery.Column) *column {
+	if key.Kind == termquery.KindWords {
+		return c.columns.Load().byKey[key]
+	}
 	now := time.Now()
 	target := c.addColumn(key, now.Unix(), nil)
 	if target == nil {
@@ -171,7 +179,7 @@ func (c *Collection) addColumn(key termquery.Column, useTime int64, segments []a
 	c.columnMutex.Lock()
 	defer c.columnMutex.Unlock()
 	current := c.columns.Load()
-	if target := current.byKey[key]; target != nil || len(current.all) >= MaxColumnCount || c.ctx.Err() != nil {
+	if target := current.byKey[key]; target != nil || len(current.all) >= MaxColumnCount && key.Kind != termquery.KindWords || c.ctx.Err() != nil {
 		return target
 	}
 	// The name may alias a large expression.
@@ -245,7 +253,10 @@ func (c *Collection) runMaintenance() {
 }
 
 func (c *Collection) maintainColumns(now time.Time) {
-	c.removeColumns(func(target *column) bool { return now.Sub(time.Unix(target.useTime.Load(), 0)) > maxIdleTime })
+	c.adoptTextColumn()
+	c.removeColumns(func(target *column) bool {
+		return target.key.Kind != termquery.KindWords && now.Sub(time.Unix(target.useTime.Load(), 0)) > maxIdleTime
+	})
 	for _, target := range c.getColumns() {
 		target.freezeOldMemtable(now.Add(-min(maxMemtableAge, c.node.getErasureDelay()/2)))
 		target.requestMerges()

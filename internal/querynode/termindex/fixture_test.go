@@ -340,7 +340,11 @@ func readMatches(m *Matches, liveRows []RowID, random *rand.Rand) (result lookup
 
 // checkLookup compares a lookup with a plain evaluation of the filter. It returns the lookup's error, or whether it was complete.
 func (f *fixture) checkLookup(r *read, expression string, random *rand.Rand) (isComplete bool, _ error) {
-	t, compiled := f.t, f.compileFilter(expression)
+	return f.checkFilter(r, f.compileFilter(expression), random)
+}
+
+func (f *fixture) checkFilter(r *read, compiled *filter.Filter, random *rand.Rand) (isComplete bool, _ error) {
+	t, expression := f.t, compiled.GetExpression()
 	liveRows, isMatch := r.evaluateFilter(t, compiled)
 	m := f.collection.Lookup(compiled.GetSelector(), r.applied)
 	defer m.Release()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -209,6 +210,7 @@ func (m *merge) writeRuns(output *termfile.Writer) (rowMap []uint32, minApplied 
 	rowMap = slices.Repeat([]uint32{droppedRow}, int(m.firstIndexes[len(m.inputs)]))
 	var positions []uint64
 	var rowNumbers []uint32
+	var lengths []uint16
 	for runs := m.runs; len(runs) > 0; {
 		count := 1
 		for count < len(runs) && runs[count].ShardIndex == runs[0].ShardIndex && runs[count].Start == runs[count-1].runState.End {
@@ -229,6 +231,11 @@ func (m *merge) writeRuns(output *termfile.Writer) (rowMap []uint32, minApplied 
 		for _, run := range runs[:count] {
 			for index, row := range run.liveRows {
 				rowMap[m.firstIndexes[run.inputIndex]+row] = remaining[index]
+			}
+			if input := m.inputs[run.inputIndex]; input.HasWords() {
+				lengths = resizeKeeping(lengths, len(run.liveRows))
+				input.ReadRowLengths(run.liveRows, lengths)
+				output.AddRowLengths(remaining[:len(lengths)], lengths)
 			}
 			remaining = remaining[len(run.liveRows):]
 		}
@@ -261,8 +268,10 @@ func (m *merge) writeTerms(output *termfile.Writer, rowMap []uint32) error {
 		}
 	}
 	var rows []uint32
+	var frequencies []uint8
+	hasWords := m.column.key.Kind == termquery.KindWords
 	for len(sources) > 0 {
-		lowest, rows = append(lowest[:0], sources[0]), rows[:0]
+		lowest, rows, frequencies = append(lowest[:0], sources[0]), rows[:0], frequencies[:0]
 		for _, s := range sources[1:] {
 			order := cmp.Compare(s.prefix, lowest[0].prefix)
 			if order == 0 {
@@ -276,7 +285,9 @@ func (m *merge) writeTerms(output *termfile.Writer, rowMap []uint32) error {
 		}
 		for _, s := range lowest {
 			previousCount := len(rows)
-			rows = s.AppendRows(rows)
+			if rows = s.AppendRows(rows); hasWords {
+				frequencies = s.AppendFrequencies(frequencies)
+			}
 			for index := previousCount; index < len(rows); index++ {
 				rows[index] += s.firstIndex
 			}
@@ -285,13 +296,17 @@ func (m *merge) writeTerms(output *termfile.Writer, rowMap []uint32) error {
 		for index, row := range rows {
 			rows[index] = rowMap[row]
 		}
-		if m.hasDeadRows {
-			rows = slices.DeleteFunc(rows, func(row uint32) bool { return row == droppedRow })
-		}
 		if err := cmp.Or(m.checkInputs(), output.GetError(), m.worker.addWork(termWork*len(lowest)+len(rows))); err != nil {
 			return err
 		}
-		output.AddTerm(lowest[0].GetTerm(), rows)
+		if m.hasDeadRows {
+			rows, frequencies = removeDroppedRows(rows, frequencies)
+		}
+		if hasWords {
+			output.AddWord(lowest[0].GetTerm(), rows, frequencies)
+		} else {
+			output.AddTerm(lowest[0].GetTerm(), rows)
+		}
 		for _, s := range lowest {
 			if s.Advance(); s.IsValid() {
 				s.prefix = getPrefix(s.GetTerm())
@@ -301,4 +316,15 @@ func (m *merge) writeTerms(output *termfile.Writer, rowMap []uint32) error {
 		}
 	}
 	return nil
+}
+
+// removeDroppedRows takes frequencies that is empty, or has an element for each of rows.
+func removeDroppedRows(rows []uint32, frequencies []uint8) ([]uint32, []uint8) {
+	keptFrequencies := frequencies[:0]
+	for index, frequency := range frequencies {
+		if rows[index] != droppedRow {
+			keptFrequencies = append(keptFrequencies, frequency)
+		}
+	}
+	return slices.DeleteFunc(rows, func(row uint32) bool { return row == droppedRow }), keptFrequencies
 }

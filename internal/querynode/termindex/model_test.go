@@ -26,6 +26,8 @@ type model struct {
 	oldRead       *read
 	mayBeCorrupt  bool
 	completeCount int
+	// hasText gives the rows captions, and replaces the lookups of filters with rankings.
+	hasText bool
 }
 
 // drawSkewed returns a number below limit, with a probability that falls with the number.
@@ -58,6 +60,10 @@ func (m *model) drawRow() record.Row {
 	case 2, 3, 4, 5, 6, 7, 8, 9:
 		names := []string{"tags", "id", "owner", "time"}
 		values[names[m.random.IntN(len(names))]] = []any{nil, true, -1.5, "", "text", []any{}, map[string]any{"tag-1": 1}, []any{m.drawTime(), 1}}[m.random.IntN(8)]
+	default:
+		if m.hasText {
+			values["caption"] = m.drawCaption()
+		}
 	}
 	return m.newRow(key, values)
 }
@@ -87,6 +93,10 @@ func (m *model) drawExpression(depth int) string {
 }
 
 func (m *model) checkRandomLookup(r *read) {
+	if m.hasText {
+		m.checkRandomRanking(r)
+		return
+	}
 	isComplete, err := m.checkLookup(r, m.drawExpression(m.random.IntN(3)), m.random)
 	require.True(m.t, err == nil || m.mayBeCorrupt, err)
 	m.completeCount += int(convertBool(isComplete))

@@ -57,7 +57,7 @@ func (c *Collection) addUsedColumns(index *metapb.Index) (isChanged bool) {
 	for _, target := range c.getColumns() {
 		used := &metapb.TermColumn{Name: []byte(target.key.Name), Kind: uint32(target.key.Kind), UseTime: target.useTime.Load()}
 		switch index := slices.IndexFunc(columns, func(shared *metapb.TermColumn) bool { return getSharedKey(shared) == target.key }); {
-		case len(used.Name) > maxSharedNameSize:
+		case len(used.Name) > maxSharedNameSize || target.key.Kind == termquery.KindWords:
 		case index < 0:
 			columns = append(columns, used)
 		case time.Duration(used.UseTime-columns[index].UseTime)*time.Second > useTimeRefreshInterval:

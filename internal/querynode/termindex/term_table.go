@@ -50,6 +50,7 @@ type tableRows struct {
 	termPrefixes []uint64
 	// links[0] ends every chain.
 	links []link
+	wordRows
 }
 
 // link holds the rows of a term among rowsPerLink consecutive ones. Each term has a chain of links, from its latest rows to its first.
@@ -60,6 +61,7 @@ type link struct {
 // termTable is a mutable inverted index of rows in any order. It holds no pointers, so the garbage collector does not scan it.
 type termTable struct {
 	tableRows
+	wordCounters
 	extractor termquery.Extractor
 	// slots is a linear-probing table, at most half full.
 	slots []slot
@@ -72,6 +74,7 @@ type termTable struct {
 
 func newTermTable(column termquery.Column, isSearched bool) *termTable {
 	t := &termTable{extractor: termquery.NewExtractor(column), slots: make([]slot, minSlotCount), isSearched: isSearched}
+	t.hasWords = column.Kind == termquery.KindWords
 	t.termIDEnds, t.termEnds, t.links = []uint32{0}, []uint32{0}, []link{{}}
 	return t
 }
@@ -81,27 +84,28 @@ func (t *termTable) reserveLike(previous *tableSize) {
 	addMargin := func(count int) int { return count + count/16 }
 	t.rowIDs, t.termIDEnds = slices.Grow(t.rowIDs, previous.rowCount), slices.Grow(t.termIDEnds, previous.rowCount)
 	t.termIDs, t.links = slices.Grow(t.termIDs, addMargin(previous.postingCount)), slices.Grow(t.links, addMargin(previous.linkCount))
+	t.frequencies = slices.Grow(t.frequencies, addMargin(previous.frequencyCount))
 	termCount := addMargin(previous.termCount)
 	t.termEnds, t.termPrefixes = slices.Grow(t.termEnds, termCount), slices.Grow(t.termPrefixes, termCount)
 	t.termBytes, t.slots = slices.Grow(t.termBytes, addMargin(previous.termByteCount)), make([]slot, max(1<<bits.Len(uint(previous.slotCount)), minSlotCount))
 }
 
 // tableSize holds the lengths of the arrays of a termTable.
-type tableSize struct{ rowCount, postingCount, linkCount, termCount, termByteCount, slotCount int }
+type tableSize struct{ rowCount, postingCount, linkCount, termCount, termByteCount, slotCount, frequencyCount int }
 
 // getSize counts only what the rows need, so that an empty table is never full.
 func (t *termTable) getSize() tableSize {
-	return tableSize{len(t.rowIDs), len(t.termIDs), len(t.links), len(t.termPrefixes), len(t.termBytes), 2 * len(t.termPrefixes)}
+	return tableSize{len(t.rowIDs), len(t.termIDs), len(t.links), len(t.termPrefixes), len(t.termBytes), 2 * len(t.termPrefixes), len(t.frequencies)}
 }
 
 func (s tableSize) getByteCount() int64 {
 	const linkSize, slotSize = int(unsafe.Sizeof(link{})), int(unsafe.Sizeof(slot{}))
-	return int64(12*s.rowCount + 4*s.postingCount + linkSize*s.linkCount + 12*s.termCount + s.termByteCount + slotSize*s.slotCount)
+	return int64(12*s.rowCount + 4*s.postingCount + linkSize*s.linkCount + 12*s.termCount + s.termByteCount + slotSize*s.slotCount + s.frequencyCount)
 }
 
 // getAllocatedByteCount includes the unused capacity.
 func (t *termTable) getAllocatedByteCount() int64 {
-	return tableSize{cap(t.rowIDs), cap(t.termIDs), cap(t.links), cap(t.termPrefixes), cap(t.termBytes), len(t.slots)}.getByteCount()
+	return tableSize{cap(t.rowIDs), cap(t.termIDs), cap(t.links), cap(t.termPrefixes), cap(t.termBytes), len(t.slots), cap(t.frequencies)}.getByteCount()
 }
 
 // getPrefix returns the first 8 bytes of term, padded with zeros. Terms with different prefixes order as those do.
@@ -176,6 +180,9 @@ func (t *termTable) addRow(id RowID, key, encodedAttributes []byte) {
 		t.addPosting(key, terms[ends[index]:ends[index+1]])
 	}
 	t.rowIDs, t.termIDEnds = append(t.rowIDs, id), append(t.termIDEnds, uint32(len(t.termIDs)))
+	if t.hasWords {
+		t.addFrequencies(len(t.rowKeys))
+	}
 }
 
 func (t *termTable) addPosting(key termKey, term []byte) {
@@ -199,12 +206,17 @@ func (t *termTable) addPosting(key termKey, term []byte) {
 	}
 	if last.rowBits&bit == 0 {
 		last.rowBits, t.termIDs = last.rowBits|bit, append(t.termIDs, s.termID)
+	} else if t.hasWords {
+		t.repeatedIDs = append(t.repeatedIDs, s.termID)
 	}
 }
 
 // truncateRows removes the later rows of a table that is not searched.
 func (t *termTable) truncateRows(rowCount int) {
 	t.rowIDs, t.termIDEnds, t.termIDs = t.rowIDs[:rowCount], t.termIDEnds[:rowCount+1], t.termIDs[:t.termIDEnds[rowCount]]
+	if t.hasWords {
+		t.frequencies, t.lengths = t.frequencies[:len(t.termIDs)], t.lengths[:rowCount]
+	}
 	for index := range t.slots {
 		t.slots[index].lastLink = link{}
 	}
@@ -236,6 +248,10 @@ func (t *tableRows) writeFile(w *worker, output *termfile.Writer, ranges []Range
 		ends[termID+1] += ends[termID]
 	}
 	starts := slices.Clone(ends)
+	var frequencies []uint8
+	if len(t.lengths) > 0 {
+		frequencies = t.sortFrequencies(output, rows, rowNumbers, starts)
+	}
 	for index, row := range rows {
 		for _, termID := range t.getTermIDs(row) {
 			postings[ends[termID]] = rowNumbers[index]
@@ -246,7 +262,11 @@ func (t *tableRows) writeFile(w *worker, output *termfile.Writer, ranges []Range
 		}
 	}
 	for _, term := range t.sortTerms(w) {
-		output.AddTerm(t.getTerm(term.id), postings[starts[term.id]:ends[term.id]])
+		if start, end := starts[term.id], ends[term.id]; frequencies != nil {
+			output.AddWord(t.getTerm(term.id), postings[start:end], frequencies[start:end])
+		} else {
+			output.AddTerm(t.getTerm(term.id), postings[start:end])
+		}
 		if err := cmp.Or(w.addWork(termWork+int(ends[term.id]-starts[term.id])), output.GetError()); err != nil {
 			return err
 		}
