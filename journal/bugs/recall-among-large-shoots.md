@@ -14,13 +14,11 @@
 
 Each range is one cluster before and after deletes. In the same test, clips of 64 dimensions stayed below 1%, and so did every cell of `bench recall` on text embeddings.
 
-**Cause.** The scan stops too early: a `target_recall` of 0.999 found the nearest row of all 40 such searches that were repeated. The calibration on stored rows ends at its lowest offset, -1.25.
-In the test's data set, that gives 2.9% of 1,000 searches from 75 lists. An offset of 0 gives 1.1% from 123 lists, and one of 1 gives 0.7% from 258.
+**Cause.** The missed rows were far from the centroid of their list, which therefore ranked late. [Searches now scan the lists with such outliers](../index-outliers.md).
+A `target_recall` of 0.999 had found the nearest row of all 40 such searches that were repeated, and the calibration on stored rows ended at its lowest offset, -1.25, so the calibration was suspected first.
+A wide shoot fills all of a row's first 12 lists, so 53% of the rows held out almost none of their near-duplicates. But a minimum radius of 0.12 for that did not raise the offset.
 
-Why the calibration misjudges these rows is not known. A wide shoot fills all of a row's first 12 lists, so 53% of the rows held out almost none of their near-duplicates.
-But a minimum radius of 0.12 for that did not raise the offset. The 1,024 rows also come from few shoots, and may be too few independent queries to show a rate of 2%.
-
-`TestFewQueriesMissTheirNeighborsAmongLargeShoots` is expected to fail.
+`TestFewQueriesMissTheirNeighborsAmongLargeShoots` now has 0.2% of such searches.
 
 ## Under `dot`, the mean recall fails too
 
@@ -28,4 +26,4 @@ With lognormal norms (a deviation of 1) at 48 dimensions, a few long shoots hold
 In four runs on one query node, the worst kind of search had a recall of 0.85 to 0.96 within a minute of that load, and release 362a797c had 0.89 to 0.93. `measured_recall` showed 0.93 in a run with 0.86 to 0.90.
 The calibration was again at -1.25 where it was logged. Whether the gateway's effort levels restore the target later was not measured.
 
-`TestRecallHoldsUnderDotAmongLaterShootsOfUnequalNorms` has a recall of 0.87, and is expected to fail.
+`TestRecallHoldsUnderDotAmongLaterShootsOfUnequalNorms` had a recall of 0.87. The cause was the same, and it now has 0.995.

@@ -24,3 +24,5 @@ func (s *Selection) AddPositions(slot Slot, positions []uint64) {
 }
 
 func (l *Lists) Defer(function func()) { l.readers.Defer(function) }
+
+func (l *Lists) CountOutlierLists() int { return len(l.outliers.getLists()) }

@@ -175,9 +175,13 @@ func (l *Lists) widenSecondEntry(g *group, list uint32) {
 // appendEntry publishes an entry, with the list's mutex held.
 func (l *Lists) appendEntry(target *list, named reference, entry *ivf.ListEntry, radius ivf.GroupRadius) location {
 	previous := target.state.Load()
+	previousOutliers := previous.outliers
 	state, index := l.writeEntry(previous, named, entry, radius)
 	if state != previous {
 		target.state.Store(state)
+	}
+	if state.outliers != previousOutliers {
+		l.outliers.setRange(target, state.outliers)
 	}
 	l.entryCount.Add(1)
 	return newLocation(target, state, index)
@@ -188,7 +192,7 @@ func (l *Lists) writeEntry(state *listState, named reference, entry *ivf.ListEnt
 	if index = int(state.entryCount.Load()); index == len(state.pages)*pageRowCount {
 		// The copy shares memory with the previous state, whose readers access no entry past its own count.
 		previous := state
-		if state = (&listState{pages: previous.pages, generation: previous.generation}); len(previous.pages) < len(state.inlinePages) {
+		if state = (&listState{pages: previous.pages, generation: previous.generation, outliers: previous.outliers}); len(previous.pages) < len(state.inlinePages) {
 			state.pages = append(state.inlinePages[:0], previous.pages...)
 		}
 		state.pages = append(state.pages, l.arena.allocatePage())
@@ -201,6 +205,9 @@ func (l *Lists) writeEntry(state *listState, named reference, entry *ivf.ListEnt
 		*l.layout.getLink(state.pages[index/pageRowCount], index%pageRowCount) = entry.Link
 	}
 	l.codebook.PutEntry(l.layout.getListBlock(state, index), index%ivf.BlockRowCount, entry.Scanned)
+	if !l.isSecondEntry(state, index) {
+		state.outliers.addNorm(l.codebook.MeasureOutlier(entry))
+	}
 	state.entryCount.Store(int32(index + 1))
 	return state, index
 }

@@ -1,6 +1,7 @@
 package postings_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -47,18 +48,10 @@ func TestFewQueriesMissTheirNeighborsAmongLargeShoots(t *testing.T) {
 	const dimension, rowCount, queryCount, topK = 64, 60_000, 2000, 10
 	c := newCorpus(t, newLargeShootSet(dimension, rowCount, queryCount), vector.Space{Dimension: dimension, Metric: vector.Cosine}, rowCount, rowCount)
 	w := c.newWorkload(t, queryCount, topK, "")
-	w.setCalibration(c.measureNodeCalibration(t, postings.CalibrationQueryCount, 1))
-	var totals searchTotals
-	poorCount := 0
-	for range queryCount {
-		previousCount := totals.foundCount
-		if c.runSearch(t, w, defaultTarget, &totals); 2*(totals.foundCount-previousCount) < topK {
-			poorCount++
-		}
+	for _, nodeCount := range []int{1, 3} {
+		w.setCalibration(c.measureNodeCalibration(t, postings.CalibrationQueryCount, nodeCount))
+		c.requireRecall(t, w, defaultTarget, nodeCount, "other shoots")
 	}
-	t.Logf("recall %.3f, %d poor searches", totals.getRecall(), poorCount)
-	require.GreaterOrEqual(t, totals.getRecall(), defaultTarget)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, 100*poorCount, queryCount) })
 }
 
 // The last quarter of the rows follows the training and the calibration. See journal/bugs/recall-among-large-shoots.md.
@@ -82,10 +75,49 @@ func TestRecallHoldsUnderDotAmongLaterShootsOfUnequalNorms(t *testing.T) {
 	c := newCorpusWithCodebook(t, set, space, trained.codebook, rowCount)
 	w := c.newWorkload(t, queryCount, 10, "")
 	w.setCalibration(trained.measureNodeCalibration(t, postings.CalibrationQueryCount, 1))
-	var totals searchTotals
-	for range queryCount {
-		c.runSearch(t, w, defaultTarget, &totals)
+	for _, nodeCount := range []int{1, 3} {
+		c.requireRecall(t, w, defaultTarget, nodeCount, "later shoots")
 	}
-	t.Logf("recall %.3f", totals.getRecall())
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, totals.getRecall(), defaultTarget) })
+}
+
+// The planning search has no outlier, so its route lacks the outlier's list.
+func TestPlannedSearchScansTheOutliersOfItsOwnLists(t *testing.T) {
+	t.Parallel()
+	const rowCount, queryCount = 20_000, 100
+	space, usual := vector.Space{Dimension: 48, Metric: vector.Dot}, newClusteredSet()
+	set := functionSet{func(output []float32, index uint64) {
+		if usual.FillRow(output, index); index == rowCount {
+			clear(output)
+			addNoise(output, 5, 0, 30)
+		}
+	}, usual.FillQuery}
+	planning := newCorpus(t, set, space, rowCount, rowCount)
+	planned := newCorpusWithCodebook(t, set, space, planning.codebook, rowCount+1)
+	w, outlierKey, outlierCount := planned.newWorkload(t, queryCount, 10, ""), fmt.Sprint("key-", rowCount), 0
+	for index, query := range w.queries {
+		if string(w.expected[index][0].GetKey()) != outlierKey {
+			continue
+		}
+		query.TargetRecall = defaultTarget
+		_, err := planning.searcher.Search(t.Context(), planning.slots, &query)
+		require.NoError(t, err)
+		query.Extent, query.Route = new(planning.searcher.GetExtent()), planning.searcher.GetRoute(math.MaxInt)
+		result, err := planned.searcher.Search(t.Context(), planned.slots, &query)
+		require.NoError(t, err)
+		require.Equal(t, outlierKey, string(result.Hits[0].GetKey()))
+		outlierCount++
+	}
+	require.Greater(t, outlierCount, queryCount/10)
+}
+
+func TestSweepForgetsRemovedOutliers(t *testing.T) {
+	m := newModel(t, 1)
+	s, values := &m.shards[0], make([]float32, m.space.Dimension)
+	values[0] = 1000
+	m.addEntry(m.lists, s.slot, 1, record.Row{Vector: vector.AsBytes(values)})
+	require.Equal(t, 1, m.lists.CountOutlierLists())
+	m.lists.RetireSlot(s.slot)
+	s.slot = m.allocateSlot(m.lists)
+	m.sweepLists()
+	require.Zero(t, m.lists.CountOutlierLists())
 }

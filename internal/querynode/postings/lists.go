@@ -73,6 +73,8 @@ type listState struct {
 	// generation counts the rewrites, which change the indexes of the entries. A location has its lowest bit.
 	generation uint32
 	pages      []page
+	// outliers is guarded by the list's mutex.
+	outliers outlierRange
 	// inlinePages backs the pages of a short list, which saves a scan one cache miss.
 	inlinePages [4]page
 }
@@ -96,6 +98,7 @@ type storage struct {
 	arena     arena
 	readers   epoch.Readers
 	locator   locator
+	outliers  outlierTable
 	// entryCount and rowCount include dead rows.
 	entryCount, rowCount atomic.Int64
 	// distinctCount counts the groups, and the rows outside any group.

@@ -211,6 +211,9 @@ func (r *listRewrite) replaceState(removed []storedRow) {
 		}
 	}
 	target.state.Store(r.next)
+	if r.next.outliers != r.previous.outliers {
+		l.outliers.setRange(target, r.next.outliers)
+	}
 	l.entryCount.Add(int64(int(r.next.entryCount.Load()) - entryCount))
 	r.replacedPages = r.previous.pages
 }

@@ -142,7 +142,8 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 // Calibration and MaxCandidateCount. The counts of the result include the earlier work.
 func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 	if s.startHits(query); query.Extent != nil {
-		isExhausted, err := s.rescoreExtent(ctx, *query.Extent)
+		isExhausted, err := s.rescoreWithOutliers(ctx, func() float32 { return min(query.Extent.MaxEstimate, s.getHitBound(query.TopK)) },
+			func() (bool, error) { return s.rescoreExtent(ctx, *query.Extent) })
 		if err != nil {
 			return Result{}, err
 		}
@@ -157,7 +158,8 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 		if err := s.widenProbes(ctx, hitCount); err != nil {
 			return Result{}, err
 		}
-		isExhausted, err := s.rescoreBestMatches(ctx, hitCount)
+		isExhausted, err := s.rescoreWithOutliers(ctx, func() float32 { return s.getHitBound(query.countPossibleHits(hitCount)) },
+			func() (bool, error) { return s.rescoreBestMatches(ctx, hitCount) })
 		if err != nil {
 			return Result{}, err
 		}

@@ -69,6 +69,8 @@ type Codebook struct {
 	// childBlocks holds an entry for each node but the root, with getRankTerm in place of the norm of a tail.
 	childBlocks   [objectiveCount][]byte
 	maxListRadius float32
+	// These are quantiles of the radii of the lists.
+	medianListRadius, wideListRadius float32
 	// meanSquaredListRadius weighs all lists equally.
 	meanSquaredListRadius float64
 }
@@ -148,6 +150,7 @@ func newCodebook(quantizer quantizer, nodes []node, offsets []int8, childCounts 
 		c.maxListRadius = max(c.maxListRadius, list.radius)
 		c.meanSquaredListRadius += float64(list.radius*list.radius) / float64(c.getOwnListCount())
 	}
+	c.deriveOutlierRadii()
 	return c
 }
 
