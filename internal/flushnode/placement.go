@@ -22,8 +22,15 @@ const sharedWriteStagger = 150 * time.Millisecond
 func (n *flushNode) followPlacement(ctx context.Context) {
 	collections := map[uint64]*ownedCollection{}
 	droppedCount := 0
+	var retentions map[uint64]time.Duration
 	for {
 		state := n.runtime.Catalog.GetState()
+		if !maps.Equal(retentions, state.ChangedTombstoneRetentions) {
+			retentions = state.ChangedTombstoneRetentions
+			for _, worker := range n.listWorkers() {
+				worker.pollNeeded.Notify()
+			}
+		}
 		if len(state.Dropped) != droppedCount {
 			droppedCount = len(state.Dropped)
 			n.dropCleanupNeeded.Notify()

@@ -104,6 +104,7 @@ func (w *shardWorker) buildMachineConfig() shardowner.Config {
 	return shardowner.Config{
 		Shard: w.id, ShardCount: schema.ShardCount, Dimension: int(schema.Dimension), VectorType: vectortype.Type(schema.VectorType),
 		SealInterval: time.Duration(schema.SealIntervalNs), SealSize: int64(config.SealSize), Compaction: w.node.compactionConfig,
+		Retention:         retentionSource{w.node.runtime.Catalog, schema.Id},
 		Wake:              w.pollNeeded.Notify,
 		GetFeatureVersion: func() feature.Version { return w.node.runtime.Catalog.GetState().FeatureVersion },
 		Garbage:           shardowner.GarbageConfig{GracePeriod: config.GarbageGracePeriod, IdleInterval: config.getIdleCollectionInterval()},

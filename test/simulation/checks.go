@@ -50,6 +50,7 @@ func (c *cluster) checkUploadedSegment(id manifest.SegmentID, data []byte) {
 func (c *cluster) checkManifest(next manifest.Manifest) {
 	harness.CheckCondition(next.Checkpoint >= c.committed.Checkpoint, "the checkpoint decreases from %d to %d", c.committed.Checkpoint, next.Checkpoint)
 	c.checkSegmentsEqualLog(next)
+	c.checkTombstones(next)
 }
 
 func (c *cluster) checkSegmentsExist(m manifest.Manifest, subject string) {
@@ -111,7 +112,10 @@ func (c *cluster) checkConvergence() {
 	livePositions := c.log.Replay(m.Checkpoint)
 	for _, entry := range m.Segments {
 		for _, position := range c.uploadedPositions[entry.SegmentID] {
-			harness.CheckCondition(livePositions[string(c.log.GetRow(position).Key)] == position, "position %d is deleted or replaced, but is never purged", position)
+			row := c.log.GetRow(position)
+			// Only the longest retention outlasts the idle phase.
+			isRetained := row.Deleted && c.parameters.retention > idlePhaseDuration && livePositions[string(row.Key)] == 0
+			harness.CheckCondition(livePositions[string(row.Key)] == position || isRetained, "position %d is deleted or replaced, but is never purged", position)
 		}
 	}
 }

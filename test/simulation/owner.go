@@ -40,7 +40,11 @@ func (c *cluster) startOwner() {
 			return
 		}
 		o.environment.Store, o.environment.Committer, o.environment.Pins = remoteStore{&o.process, current.Epoch}, o, o.newPins(current.Epoch)
-		o.machine = shardowner.New(c.parameters.owner, current, c.GetTime())
+		config := c.parameters.owner
+		if c.parameters.retention > 0 {
+			config.Retention = ownerRetention{&o.process, c.DrawDuration(24 * time.Hour)}
+		}
+		o.machine = shardowner.New(config, current, c.GetTime())
 		o.advanceMachine()
 	})
 }

@@ -50,6 +50,7 @@ func (r *Result) Add(other Result) {
 
 // parameters vary between runs, so that some runs are dominated by one kind of fault and others lack it.
 type parameters struct {
+	retentionParameters
 	owner                                                        shardowner.Config
 	keyCount, maxAttributeSize                                   int
 	deleteRate, requestFailureRate, slowMessageRate, bitFlipRate float64
@@ -95,15 +96,16 @@ func Run(seed uint64, trace func(line string)) (result Result, err error) {
 	}
 	defer c.RecoverViolation(seed, &err)
 	c.result.BranchCounts = c.BranchCounts
-	c.parameters = c.drawParameters()
+	c.parameters = c.drawParameters(seed)
 	c.runPhases()
 	return c.result, nil
 }
 
-func (c *cluster) drawParameters() parameters {
+func (c *cluster) drawParameters(seed uint64) parameters {
 	// A third of the runs raise the feature version while faults are injected, so that shards mix formats.
 	upgradeTime := harness.DrawChoice(c.Random, 0, 0, faultPhaseDuration/2)
 	return parameters{
+		retentionParameters: c.drawRetention(seed, upgradeTime),
 		owner: shardowner.Config{
 			Shard: shardID, ShardCount: 1, Dimension: space.Dimension, SealInterval: sealInterval,
 			SealSize: harness.DrawChoice[int64](c.Random, 1, 1<<20, 1<<20),

@@ -49,6 +49,14 @@ func (m *Machine) planCommit(now time.Time) {
 		erasure.OldestGarbageUnixMillis = cmp.Or(erasure.OldestGarbageUnixMillis, now.UnixMilli())
 		erasure.NewestGarbageUnixMillis = now.UnixMilli()
 	}
+	if m.config.GetFeatureVersion() >= feature.Version5 {
+		next.Tombstones = m.buildTombstones(next, merge)
+	} else {
+		next.Tombstones = manifest.Tombstones{}
+	}
+	if m.config.Retention != nil {
+		m.retention.commitTime = m.config.Retention.ReadMonotonicClock()
+	}
 	m.commitRequested = false
 	m.startAction(Commit, &commit{next: next, hasSeal: seal != nil, merge: merge, keys: m.keys, lowWatermark: m.getLowWatermark()})
 }

@@ -173,7 +173,9 @@ func (m *Machine) tryReclaimSpace() bool {
 		return m.tryJob(Compact, window, true)
 	}
 	return c.estimatedVersion != m.manifest.Version && compaction.NeedsSpaceEstimate(m.manifest, c.statistics) &&
-		m.tryStartWithPermit(Estimate, &spaceEstimation{manifest: m.manifest, memoryLimit: m.getJobMemoryLimit(), keys: m.keys}, m.getKeyScanSize())
+		m.tryStartWithPermit(Estimate, &spaceEstimation{
+			manifest: m.manifest, retained: m.getRetainedTombstones(), memoryLimit: m.getJobMemoryLimit(), keys: m.keys,
+		}, m.getKeyScanSize())
 }
 
 // selectRewrite first removes skippedSegments from the start of rewrites.
@@ -203,6 +205,7 @@ func (c *compactionState) advanceRewrites(position uint64) {
 func (m *Machine) tryJob(kind Kind, window compaction.Window, exhaustive bool) bool {
 	operation := &merge{keys: m.keys, job: compaction.Job{Segments: m.manifest.Segments, Window: window, Exhaustive: exhaustive, MemoryLimit: m.getJobMemoryLimit()}}
 	operation.isPurge = exhaustive && m.compaction.isPurging()
+	operation.retention, operation.ages = m.config.Retention, m.listPositionAges()
 	operation.job.Unreadable = m.compaction.skippedSegments
 	inputs := operation.job.GetInputs()
 	size := compaction.SumSizes(inputs)

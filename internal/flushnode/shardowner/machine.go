@@ -42,6 +42,8 @@ type Config struct {
 	Wake       func()
 	Compaction CompactionConfig
 	Garbage    GarbageConfig
+	// Retention is nil if the collection never retains tombstones.
+	Retention RetentionSource
 }
 
 // Machine is not safe for concurrent use.
@@ -57,6 +59,7 @@ type Machine struct {
 	sealing         sealingState
 	compaction      compactionState
 	garbage         garbageState
+	retention       retentionState
 	// slots holds the running or retrying action of each slot, or nil.
 	slots          [slotCount]*Action
 	deadline       time.Time
@@ -69,6 +72,7 @@ func New(config Config, current manifest.Manifest, now time.Time) *Machine {
 	m := &Machine{config: config, manifest: current, sealing: newSealingState(config, now), keys: compaction.NewKeyCache(config.Compaction.KeyDisk)}
 	m.compaction.statistics, m.compaction.idleSince = current.Statistics, now
 	m.resumePurge(now)
+	m.resumeRetention()
 	m.resumeGarbageCollection(now)
 	m.startAction(Adopt, &adoption{checkpoint: current.Checkpoint})
 	return m
@@ -98,6 +102,7 @@ func (m *Machine) Poll(now time.Time) []*Action {
 	}
 	m.planSeal(now)
 	m.planCompaction(now)
+	m.planRetention(now)
 	m.planCommit(now)
 	m.planGarbageCollection(now)
 	var due []*Action

@@ -3,6 +3,7 @@ package shardowner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -23,8 +24,12 @@ type merge struct {
 	id      manifest.SegmentID
 	keys    *compaction.KeyCache
 	isPurge bool
+	// retention may be nil. ages are those at the start of the job.
+	retention RetentionSource
+	ages      []manifest.PositionAge
 
-	result manifest.Segment
+	result                   manifest.Segment
+	droppedTombstonePosition uint64
 	// skipped is set, instead of result, if the job isUnneeded.
 	skipped bool
 	// isWritten is set once the machine has learned that result is in the bucket.
@@ -45,11 +50,20 @@ func (o *merge) isUnneeded(rowCount int64) bool {
 }
 
 func (o *merge) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
-	store := environment.getSegmentStore(objects, o.keys)
-	selection, err := o.job.SelectRows(ctx, store)
+	store, job := environment.getSegmentStore(objects, o.keys), o.job
+	if o.retention != nil && job.CanDropTombstones() {
+		// This node's catalog may lack a retention that was set before one of the job's deletes was accepted.
+		retention, err := o.retention.ConfirmRetention(ctx)
+		if err != nil {
+			return fmt.Errorf("read the tombstone retention: %w", err)
+		}
+		job.Retained = selectRetainedTombstones(o.ages, retention)
+	}
+	selection, err := job.SelectRows(ctx, store)
 	if err != nil {
 		return environment.Counters.countCorruption(err)
 	}
+	o.droppedTombstonePosition = selection.DroppedTombstonePosition
 	if o.skipped = o.isUnneeded(selection.RowCount()); o.skipped {
 		return nil
 	}
@@ -79,6 +93,7 @@ func (o *merge) applyResult(m *Machine, _ time.Time) {
 // spaceEstimation measures the live rows of a manifest.
 type spaceEstimation struct {
 	manifest    manifest.Manifest
+	retained    compaction.RetainedTombstones
 	memoryLimit int64
 	keys        *compaction.KeyCache
 	result      compaction.SpaceEstimate
@@ -87,7 +102,7 @@ type spaceEstimation struct {
 func (o *spaceEstimation) getReadEnd() uint64 { return o.manifest.Checkpoint }
 
 func (o *spaceEstimation) execute(ctx context.Context, environment *Environment, objects bucket.Shard) (err error) {
-	o.result, err = compaction.EstimateSpace(ctx, environment.getSegmentStore(objects, o.keys), o.manifest, o.memoryLimit)
+	o.result, err = compaction.EstimateSpace(ctx, environment.getSegmentStore(objects, o.keys), o.manifest, o.retained, o.memoryLimit)
 	return environment.Counters.countCorruption(err)
 }
 

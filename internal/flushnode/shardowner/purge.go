@@ -22,6 +22,13 @@ func (c *compactionState) recordSeal(now time.Time, end uint64) {
 	}
 }
 
+// schedulePurge makes a purge due after the purge delay, unless one is pending or running.
+func (m *Machine) schedulePurge(now time.Time) {
+	if statistics := &m.compaction.statistics; statistics.OldestDeleteUnixMillis == 0 {
+		statistics.OldestDeleteUnixMillis, m.commitRequested = now.UnixMilli(), true
+	}
+}
+
 func (c *compactionState) isPurging() bool { return c.statistics.Erasure.PurgeStartUnixMillis != 0 }
 
 // resumePurge continues from the manifest of an earlier owner.
@@ -83,6 +90,7 @@ func (m *Machine) planPurge(now time.Time) {
 		m.isDue(now, time.UnixMilli(oldestWrite).Add(m.config.Compaction.PurgeDelay)) && m.isDue(now, c.purgeRetryTime) {
 		erasure.PurgeEnd, erasure.PurgeStartUnixMillis = m.manifest.Checkpoint, now.UnixMilli()
 		c.rewrites = []compaction.Range{{End: erasure.PurgeEnd}}
+		m.retention.purgedPosition = m.getRetainedTombstones().ExpiredPosition
 	}
 }
 

@@ -3,6 +3,7 @@ package manifest
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -25,7 +26,11 @@ func (m Manifest) Encode() []byte {
 		CheckpointTerm: m.CheckpointEntry.Term, CheckpointIndex: m.CheckpointEntry.Index,
 		OldestDeleteUnixMs: m.Statistics.OldestDeleteUnixMillis, LiveSize: m.Statistics.LiveSize, LiveSizeExpiry: m.Statistics.LiveSizeExpiry,
 		PurgeEnd: erasure.PurgeEnd, PurgePosition: erasure.PurgePosition, PurgeStartUnixMs: erasure.PurgeStartUnixMillis, OldestGarbageUnixMs: erasure.OldestGarbageUnixMillis,
-		NewestGarbageUnixMs: erasure.NewestGarbageUnixMillis,
+		NewestGarbageUnixMs:   erasure.NewestGarbageUnixMillis,
+		CompleteTombstoneSpan: m.Tombstones.CompleteSpan, PurgedTombstonePosition: m.Tombstones.PurgedPosition,
+	}
+	for _, entry := range m.Tombstones.Ages {
+		message.PositionAges = append(message.PositionAges, &manifestpb.PositionAge{Position: entry.Position, AgeNs: int64(entry.Age)})
 	}
 	for _, s := range m.Segments {
 		message.Segments = append(message.Segments, &manifestpb.Segment{
@@ -61,6 +66,10 @@ func Decode(data []byte) (Manifest, error) {
 	m.CheckpointEntry = shard.EntryID{Term: message.CheckpointTerm, Index: message.CheckpointIndex}
 	erasure := Erasure{message.PurgeEnd, message.PurgePosition, message.PurgeStartUnixMs, message.OldestGarbageUnixMs, message.NewestGarbageUnixMs}
 	m.Statistics = Statistics{message.OldestDeleteUnixMs, message.LiveSize, message.LiveSizeExpiry, erasure}
+	m.Tombstones = Tombstones{CompleteSpan: message.CompleteTombstoneSpan, PurgedPosition: message.PurgedTombstonePosition}
+	for _, entry := range message.PositionAges {
+		m.Tombstones.Ages = append(m.Tombstones.Ages, PositionAge{entry.Position, time.Duration(entry.AgeNs)})
+	}
 	for _, s := range message.Segments {
 		m.Segments = append(m.Segments, Segment{
 			SegmentID: SegmentID{Start: s.Start, End: s.End, Epoch: s.Epoch, Sequence: s.Sequence},

@@ -57,6 +57,8 @@ type Manifest struct {
 	// the segments. It is zero if the checkpoint was reached below feature version 5, or was copied from another collection.
 	CheckpointEntry shard.EntryID
 	Statistics      Statistics
+	// Tombstones is zero below feature version 5.
+	Tombstones Tombstones
 }
 
 // Statistics schedule compaction. They are stored so that a new owner need not scan the shard. Their times are those of
@@ -104,7 +106,7 @@ func (m Manifest) Validate() error {
 	if end != m.Checkpoint {
 		return fmt.Errorf("%w: segments end at %d, but the checkpoint is %d", ErrMalformed, end, m.Checkpoint)
 	}
-	return nil
+	return m.Tombstones.validate(m.Checkpoint)
 }
 
 func (s Segment) validate() error {

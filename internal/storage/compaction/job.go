@@ -28,6 +28,24 @@ type Job struct {
 	Unreadable []manifest.SegmentID
 	// MemoryLimit bounds the key table, in bytes. More keys take more passes.
 	MemoryLimit int64
+	Retained    RetainedTombstones
+}
+
+// RetainedTombstones selects the tombstones that stay unless a later write supersedes them. The zero value selects none.
+type RetainedTombstones struct {
+	HasRetention bool
+	// ExpiredPosition is the last position that the retention no longer covers.
+	ExpiredPosition uint64
+}
+
+// keepsEntry reports whether entry is a row or a retained tombstone.
+func (r RetainedTombstones) keepsEntry(entry keyEntry) bool {
+	return !entry.deleted || r.HasRetention && entry.position > r.ExpiredPosition
+}
+
+// CanDropTombstones reports whether the job can know that no earlier segment holds the key of a tombstone.
+func (j Job) CanDropTombstones() bool {
+	return (j.Exhaustive || j.First == 0) && !slices.ContainsFunc(j.Segments[:j.First], j.IsUnreadable)
 }
 
 // GetInputs returns the segments to merge.
@@ -43,10 +61,12 @@ type Selection struct {
 	inputs []manifest.Segment
 	// rows is indexed by row number, counted through all inputs.
 	rows *bitset.BitSet
+	// DroppedTombstonePosition is the highest position of an omitted tombstone that is not known to be superseded, or 0.
+	DroppedTombstonePosition uint64
 }
 
 // SelectRows keeps the last input row of each key, unless it is known to be superseded, or is a
-// tombstone and no earlier segment holds its key. It reads only keys.
+// tombstone that is not retained and no earlier segment holds its key. It reads only keys.
 func (j Job) SelectRows(ctx context.Context, store Store) (Selection, error) {
 	selection := Selection{inputs: j.GetInputs(), rows: bitset.New(uint(SumRowCounts(j.GetInputs())))}
 	table := newKeyTable(j.MemoryLimit, selection.inputs)
@@ -59,10 +79,14 @@ func (j Job) SelectRows(ctx context.Context, store Store) (Selection, error) {
 				return Selection{}, err
 			}
 		}
-		earlierKeysUnknown := !j.Exhaustive && j.First > 0 || slices.ContainsFunc(j.Segments[:j.First], j.IsUnreadable)
+		earlierKeysUnknown := !j.CanDropTombstones()
 		for _, entry := range table.entries {
-			if !entry.inLaterSegment && (!entry.deleted || entry.inEarlierSegment || earlierKeysUnknown) {
+			switch {
+			case entry.inLaterSegment:
+			case j.Retained.keepsEntry(entry) || entry.inEarlierSegment || earlierKeysUnknown:
 				selection.rows.Set(entry.rowNumber)
+			default:
+				selection.DroppedTombstonePosition = max(selection.DroppedTombstonePosition, entry.position)
 			}
 		}
 	}
@@ -71,7 +95,7 @@ func (j Job) SelectRows(ctx context.Context, store Store) (Selection, error) {
 
 func (j Job) markKeysOfOtherSegments(ctx context.Context, store Store, table *keyTable) error {
 	err := table.markKeys(ctx, store, slices.DeleteFunc(slices.Clone(j.Segments[j.Limit:]), j.IsUnreadable), func(entry *keyEntry) { entry.inLaterSegment = true })
-	if err != nil || !table.hasCurrentTombstone() || slices.ContainsFunc(j.Segments[:j.First], j.IsUnreadable) {
+	if err != nil || !table.hasDroppableTombstone(j.Retained) || !j.CanDropTombstones() {
 		return err
 	}
 	return table.markKeys(ctx, store, j.Segments[:j.First], func(entry *keyEntry) { entry.inEarlierSegment = true })

@@ -109,11 +109,11 @@ func TestSpaceEstimateWeighsRowsBySize(t *testing.T) {
 		large[index].Attributes = make([]byte, 16<<10)
 	}
 	objects, m := storeSeals(t, large, buildRows("%010d", 20_000))
-	estimate, err := EstimateSpace(t.Context(), objects, m, 1<<30)
+	estimate, err := EstimateSpace(t.Context(), objects, m, RetainedTombstones{}, 1<<30)
 	require.NoError(t, err)
 	require.Equal(t, SpaceEstimate{LiveSize: 20_000 * rowSize, Expiry: m.Checkpoint + 4000, Rewrites: []Range{{0, 200}}}, estimate)
 
-	sampled, err := EstimateSpace(t.Context(), objects, m, 300_000)
+	sampled, err := EstimateSpace(t.Context(), objects, m, RetainedTombstones{}, 300_000)
 	require.NoError(t, err)
 	require.InEpsilon(t, estimate.LiveSize, sampled.LiveSize, 0.05)
 	require.Equal(t, estimate.Rewrites, sampled.Rewrites)

@@ -25,6 +25,7 @@ var errTableFull = errors.New("key table is full")
 // keyEntry describes the last input row of one key.
 type keyEntry struct {
 	rowNumber uint
+	position  uint64
 	keyOffset uint32
 	rowSize   int32
 	// firstInput and lastInput are the indexes of the first and last input that hold the key.
@@ -138,7 +139,7 @@ func (t *keyTable) addRows(columns *segment.KeyColumns, sizes []int32, inputInde
 			t.keys, entry = append(t.keys, key...), &t.entries[len(t.entries)-1]
 		}
 		entry.rowNumber, entry.lastInput, entry.deleted = firstRowNumber+uint(row), inputIndex, columns.IsDeleted(row)
-		if sizes != nil {
+		if entry.position = columns.Positions[row]; sizes != nil {
 			entry.rowSize = sizes[row]
 		}
 	}
@@ -159,6 +160,6 @@ func (t *keyTable) markKeys(ctx context.Context, store Store, segments []manifes
 	return store.visitKeys(ctx, segments, func(_ int, reader *segment.KeyReader) error { return reader.VisitKeys(markBatch) })
 }
 
-func (t *keyTable) hasCurrentTombstone() bool {
-	return slices.ContainsFunc(t.entries, func(entry keyEntry) bool { return entry.deleted && !entry.inLaterSegment })
+func (t *keyTable) hasDroppableTombstone(retained RetainedTombstones) bool {
+	return slices.ContainsFunc(t.entries, func(entry keyEntry) bool { return !retained.keepsEntry(entry) && !entry.inLaterSegment })
 }

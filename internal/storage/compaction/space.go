@@ -39,7 +39,8 @@ func NeedsSpaceEstimate(m manifest.Manifest, statistics manifest.Statistics) boo
 }
 
 // EstimateSpace reads the keys of m once. If they exceed memoryLimit, it extrapolates from a sample of keys.
-func EstimateSpace(ctx context.Context, store Store, m manifest.Manifest, memoryLimit int64) (SpaceEstimate, error) {
+// Retained tombstones count as live rows.
+func EstimateSpace(ctx context.Context, store Store, m manifest.Manifest, retained RetainedTombstones, memoryLimit int64) (SpaceEstimate, error) {
 	table := newKeyTable(memoryLimit, m.Segments)
 	table.advancePartition()
 	if err := table.loadPartition(ctx, store, (*segment.KeyReader).VisitRowSizes); err != nil {
@@ -51,10 +52,10 @@ func EstimateSpace(ctx context.Context, store Store, m manifest.Manifest, memory
 	var liveSize float64
 	for _, entry := range table.entries {
 		size := scale * float64(entry.rowSize)
-		if !entry.deleted {
+		if retained.keepsEntry(entry) {
 			liveSize, liveRowSizes = liveSize+size, append(liveRowSizes, entry.rowSize)
 		}
-		if !entry.deleted || entry.firstInput < entry.lastInput {
+		if retained.keepsEntry(entry) || entry.firstInput < entry.lastInput {
 			retainedSizes[entry.lastInput] += size
 		}
 	}

@@ -77,7 +77,7 @@ func (s *countingStore) appendDistinctSeals(t *testing.T, sealCount, rowCount in
 
 // mergeAll estimates the space of m and reads all of its rows, which must be live.
 func (s *countingStore) mergeAll(t *testing.T, m manifest.Manifest) error {
-	if _, err := EstimateSpace(t.Context(), s.Store, m, 1<<30); err != nil {
+	if _, err := EstimateSpace(t.Context(), s.Store, m, RetainedTombstones{}, 1<<30); err != nil {
 		return err
 	}
 	selection, err := Job{Segments: m.Segments, Window: Window{0, len(m.Segments)}, MemoryLimit: 1 << 30}.SelectRows(t.Context(), s.Store)
@@ -99,7 +99,7 @@ func TestMergeMakesOneRequestPerInput(t *testing.T) {
 	s := newCountingStore(768, 1<<30)
 	// Each seal has two batches.
 	m := s.appendDistinctSeals(t, sealCount, 1560)
-	expected, err := EstimateSpace(t.Context(), NewStore(s.Objects), m, 1<<30)
+	expected, err := EstimateSpace(t.Context(), NewStore(s.Objects), m, RetainedTombstones{}, 1<<30)
 	require.NoError(t, err)
 	for _, isNewOwner := range []bool{false, true} {
 		if isNewOwner {
@@ -109,7 +109,7 @@ func TestMergeMakesOneRequestPerInput(t *testing.T) {
 		}
 		s.objects.readCount.Store(0)
 		require.NoError(t, s.mergeAll(t, m))
-		actual, err := EstimateSpace(t.Context(), s.Store, m, 1<<30)
+		actual, err := EstimateSpace(t.Context(), s.Store, m, RetainedTombstones{}, 1<<30)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 		require.EqualValues(t, sealCount, s.objects.readCount.Load())

@@ -42,8 +42,12 @@ type Manifest struct {
 	// The Raft entry that holds the position checkpoint, or 0 if it is unknown. Both need feature version 5.
 	CheckpointTerm  uint64 `protobuf:"varint,14,opt,name=checkpoint_term,json=checkpointTerm,proto3" json:"checkpoint_term,omitempty"`
 	CheckpointIndex uint64 `protobuf:"varint,15,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The remaining fields need feature version 5.
+	CompleteTombstoneSpan   uint64         `protobuf:"varint,16,opt,name=complete_tombstone_span,json=completeTombstoneSpan,proto3" json:"complete_tombstone_span,omitempty"`
+	PositionAges            []*PositionAge `protobuf:"bytes,17,rep,name=position_ages,json=positionAges,proto3" json:"position_ages,omitempty"`
+	PurgedTombstonePosition uint64         `protobuf:"varint,18,opt,name=purged_tombstone_position,json=purgedTombstonePosition,proto3" json:"purged_tombstone_position,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -181,6 +185,79 @@ func (x *Manifest) GetCheckpointIndex() uint64 {
 	return 0
 }
 
+func (x *Manifest) GetCompleteTombstoneSpan() uint64 {
+	if x != nil {
+		return x.CompleteTombstoneSpan
+	}
+	return 0
+}
+
+func (x *Manifest) GetPositionAges() []*PositionAge {
+	if x != nil {
+		return x.PositionAges
+	}
+	return nil
+}
+
+func (x *Manifest) GetPurgedTombstonePosition() uint64 {
+	if x != nil {
+		return x.PurgedTombstonePosition
+	}
+	return 0
+}
+
+type PositionAge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	AgeNs         int64                  `protobuf:"varint,2,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PositionAge) Reset() {
+	*x = PositionAge{}
+	mi := &file_internal_format_manifest_manifestpb_manifest_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PositionAge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PositionAge) ProtoMessage() {}
+
+func (x *PositionAge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_manifest_manifestpb_manifest_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PositionAge.ProtoReflect.Descriptor instead.
+func (*PositionAge) Descriptor() ([]byte, []int) {
+	return file_internal_format_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PositionAge) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *PositionAge) GetAgeNs() int64 {
+	if x != nil {
+		return x.AgeNs
+	}
+	return 0
+}
+
 type Segment struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Start    uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -198,7 +275,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_format_manifest_manifestpb_manifest_proto_msgTypes[1]
+	mi := &file_internal_format_manifest_manifestpb_manifest_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +287,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_manifest_manifestpb_manifest_proto_msgTypes[1]
+	mi := &file_internal_format_manifest_manifestpb_manifest_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +300,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_format_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{1}
+	return file_internal_format_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Segment) GetStart() uint64 {
@@ -286,7 +363,7 @@ var File_internal_format_manifest_manifestpb_manifest_proto protoreflect.FileDes
 
 const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\n" +
-	"2internal/format/manifest/manifestpb/manifest.proto\x12\x0fveclog.manifest\"\xd1\x04\n" +
+	"2internal/format/manifest/manifestpb/manifest.proto\x12\x0fveclog.manifest\"\x88\x06\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -305,7 +382,13 @@ const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x16oldest_garbage_unix_ms\x18\f \x01(\x03R\x13oldestGarbageUnixMs\x123\n" +
 	"\x16newest_garbage_unix_ms\x18\r \x01(\x03R\x13newestGarbageUnixMs\x12'\n" +
 	"\x0fcheckpoint_term\x18\x0e \x01(\x04R\x0echeckpointTerm\x12)\n" +
-	"\x10checkpoint_index\x18\x0f \x01(\x04R\x0fcheckpointIndex\"\xd3\x01\n" +
+	"\x10checkpoint_index\x18\x0f \x01(\x04R\x0fcheckpointIndex\x126\n" +
+	"\x17complete_tombstone_span\x18\x10 \x01(\x04R\x15completeTombstoneSpan\x12A\n" +
+	"\rposition_ages\x18\x11 \x03(\v2\x1c.veclog.manifest.PositionAgeR\fpositionAges\x12:\n" +
+	"\x19purged_tombstone_position\x18\x12 \x01(\x04R\x17purgedTombstonePosition\"@\n" +
+	"\vPositionAge\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x15\n" +
+	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\"\xd3\x01\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x14\n" +
@@ -328,18 +411,20 @@ func file_internal_format_manifest_manifestpb_manifest_proto_rawDescGZIP() []byt
 	return file_internal_format_manifest_manifestpb_manifest_proto_rawDescData
 }
 
-var file_internal_format_manifest_manifestpb_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_format_manifest_manifestpb_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_format_manifest_manifestpb_manifest_proto_goTypes = []any{
-	(*Manifest)(nil), // 0: veclog.manifest.Manifest
-	(*Segment)(nil),  // 1: veclog.manifest.Segment
+	(*Manifest)(nil),    // 0: veclog.manifest.Manifest
+	(*PositionAge)(nil), // 1: veclog.manifest.PositionAge
+	(*Segment)(nil),     // 2: veclog.manifest.Segment
 }
 var file_internal_format_manifest_manifestpb_manifest_proto_depIdxs = []int32{
-	1, // 0: veclog.manifest.Manifest.segments:type_name -> veclog.manifest.Segment
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: veclog.manifest.Manifest.segments:type_name -> veclog.manifest.Segment
+	1, // 1: veclog.manifest.Manifest.position_ages:type_name -> veclog.manifest.PositionAge
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_manifest_manifestpb_manifest_proto_init() }
@@ -353,7 +438,7 @@ func file_internal_format_manifest_manifestpb_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_manifest_manifestpb_manifest_proto_rawDesc), len(file_internal_format_manifest_manifestpb_manifest_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
