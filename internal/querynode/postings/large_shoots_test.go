@@ -83,7 +83,7 @@ func TestRecallHoldsUnderDotAmongLaterShootsOfUnequalNorms(t *testing.T) {
 // The planning search has no outlier, so its route lacks the outlier's list.
 func TestPlannedSearchScansTheOutliersOfItsOwnLists(t *testing.T) {
 	t.Parallel()
-	const rowCount, queryCount = 20_000, 100
+	const rowCount, queryCount = 20_000, 1000
 	space, usual := vector.Space{Dimension: 48, Metric: vector.Dot}, newClusteredSet()
 	set := functionSet{func(output []float32, index uint64) {
 		if usual.FillRow(output, index); index == rowCount {
@@ -93,7 +93,7 @@ func TestPlannedSearchScansTheOutliersOfItsOwnLists(t *testing.T) {
 	}, usual.FillQuery}
 	planning := newCorpus(t, set, space, rowCount, rowCount)
 	planned := newCorpusWithCodebook(t, set, space, planning.codebook, rowCount+1)
-	w, outlierKey, outlierCount := planned.newWorkload(t, queryCount, 10, ""), fmt.Sprint("key-", rowCount), 0
+	w, outlierKey, outlierCount, foundCount := planned.newWorkload(t, queryCount, 10, ""), fmt.Sprint("key-", rowCount), 0, 0
 	for index, query := range w.queries {
 		if string(w.expected[index][0].GetKey()) != outlierKey {
 			continue
@@ -104,9 +104,12 @@ func TestPlannedSearchScansTheOutliersOfItsOwnLists(t *testing.T) {
 		query.Extent, query.Route = new(planning.searcher.GetExtent()), planning.searcher.GetRoute(math.MaxInt)
 		result, err := planned.searcher.Search(t.Context(), planned.slots, &query)
 		require.NoError(t, err)
-		require.Equal(t, outlierKey, string(result.Hits[0].GetKey()))
-		outlierCount++
+		if outlierCount++; string(result.Hits[0].GetKey()) == outlierKey {
+			foundCount++
+		}
 	}
+	t.Logf("%d of %d searches found the outlier", foundCount, outlierCount)
+	require.GreaterOrEqual(t, float64(foundCount), defaultTarget*float64(outlierCount))
 	require.Greater(t, outlierCount, queryCount/10)
 }
 

@@ -49,9 +49,13 @@ func (c *corpus) measureCalibratedRecall(t *testing.T, w workload, target float6
 	return totals.getRecall()
 }
 
+func newDenseClusterCorpus(t *testing.T) *corpus {
+	return newReplacedRowCorpus(t, vector.L2, 0.05, 0.02, func(output []float32, stream, index uint64) { addNoise(output, stream, index, 1.5) })
+}
+
 func TestRecallHoldsBesideADenseClusterAtTheMean(t *testing.T) {
 	t.Parallel()
-	c := newReplacedRowCorpus(t, vector.L2, 0.05, 0.02, func(output []float32, stream, index uint64) { addNoise(output, stream, index, 1.5) })
+	c := newDenseClusterCorpus(t)
 	w := c.newWorkload(t, 300, 10, "")
 	for _, nodeCount := range []int{1, 3} {
 		require.GreaterOrEqual(t, c.measureMergedRecall(t, w, defaultTarget, nodeCount, postings.CalibrationQueryCount/4), defaultTarget, "%d nodes", nodeCount)
@@ -84,15 +88,15 @@ func TestRecallHoldsUnderDotIfAFewRowsHaveFourTimesTheNorm(t *testing.T) {
 	}
 }
 
-// A scale-out from 1 to 2 or 3 mirror sets uses the calibrations that were measured for 1 and 4.
+// A scale-out from 1 to 2 or 4 mirror sets uses the calibrations that were measured for 1 and 8.
 func TestInterpolatedCalibrationReachesTheTargetAfterAScaleOut(t *testing.T) {
 	t.Parallel()
-	c := newLongRowCorpus(t)
+	c := newDenseClusterCorpus(t)
 	w := c.newWorkload(t, 300, 10, "")
-	whole, quarter := c.measureNodeCalibration(t, postings.CalibrationQueryCount, 1), c.measureNodeCalibration(t, postings.CalibrationQueryCount, 4)
-	require.Less(t, c.measureCalibratedRecall(t, w, defaultTarget, 4, whole), c.measureCalibratedRecall(t, w, defaultTarget, 4, quarter), "the rows must need another calibration")
-	for _, nodeCount := range []int{2, 3, 4} {
-		calibration := whole.Interpolate(quarter, math.Log(float64(nodeCount))/math.Log(4))
+	whole, eighth := c.measureNodeCalibration(t, postings.CalibrationQueryCount, 1), c.measureNodeCalibration(t, postings.CalibrationQueryCount, 8)
+	require.Less(t, c.measureCalibratedRecall(t, w, defaultTarget, 8, whole), c.measureCalibratedRecall(t, w, defaultTarget, 8, eighth), "the rows must need another calibration")
+	for _, nodeCount := range []int{2, 4, 8} {
+		calibration := whole.Interpolate(eighth, math.Log(float64(nodeCount))/math.Log(8))
 		require.GreaterOrEqual(t, c.measureCalibratedRecall(t, w, defaultTarget, nodeCount, calibration), defaultTarget, "%d nodes", nodeCount)
 	}
 }
