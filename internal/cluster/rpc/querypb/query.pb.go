@@ -2029,6 +2029,394 @@ func (x *ScanResponse) GetOrderedPage() *OrderedPage {
 	return nil
 }
 
+type ReadChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// reserved_response_size ends the response early, instead of failing it.
+	Selection *Selection `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	// The next two belong to selection.shards. They are empty in a call that only asks for the positions of the views.
+	StartPositions []uint64 `protobuf:"varint,2,rep,packed,name=start_positions,json=startPositions,proto3" json:"start_positions,omitempty"`
+	// The most changes of each shard, apart from its use of spare_count.
+	Limits []uint32 `protobuf:"varint,3,rep,packed,name=limits,proto3" json:"limits,omitempty"`
+	// The most changes beyond their limits, of all shards together.
+	SpareCount  uint32 `protobuf:"varint,4,opt,name=spare_count,json=spareCount,proto3" json:"spare_count,omitempty"`
+	OmitVectors bool   `protobuf:"varint,5,opt,name=omit_vectors,json=omitVectors,proto3" json:"omit_vectors,omitempty"`
+	// The call reads a long backlog, and takes little time from searches.
+	IsBackground bool `protobuf:"varint,6,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	// The shards are read in ascending order from this one on, and then the lower ones.
+	FirstShard    uint32 `protobuf:"varint,7,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChangesRequest) Reset() {
+	*x = ReadChangesRequest{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChangesRequest) ProtoMessage() {}
+
+func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
+func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReadChangesRequest) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *ReadChangesRequest) GetStartPositions() []uint64 {
+	if x != nil {
+		return x.StartPositions
+	}
+	return nil
+}
+
+func (x *ReadChangesRequest) GetLimits() []uint32 {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *ReadChangesRequest) GetSpareCount() uint32 {
+	if x != nil {
+		return x.SpareCount
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetOmitVectors() bool {
+	if x != nil {
+		return x.OmitVectors
+	}
+	return false
+}
+
+func (x *ReadChangesRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
+func (x *ReadChangesRequest) GetFirstShard() uint32 {
+	if x != nil {
+		return x.FirstShard
+	}
+	return 0
+}
+
+// Change is a live row, or a tombstone that is the last write of its key.
+type Change struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Deleted  bool                   `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Version  uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Position uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	// The stored bytes.
+	Vector        []byte `protobuf:"bytes,5,opt,name=vector,proto3" json:"vector,omitempty"`
+	Attributes    []byte `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Change) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Change) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Change) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Change) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Change) GetVector() []byte {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
+func (x *Change) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+// ShardChanges holds the changes of one shard from its start position through end_position, in position order.
+type ShardChanges struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Changes     []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	EndPosition uint64                 `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	// The highest position of a tombstone that the view may lack.
+	DroppedTombstonePosition uint64 `protobuf:"varint,3,opt,name=dropped_tombstone_position,json=droppedTombstonePosition,proto3" json:"dropped_tombstone_position,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *ShardChanges) Reset() {
+	*x = ShardChanges{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardChanges) ProtoMessage() {}
+
+func (x *ShardChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
+func (*ShardChanges) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ShardChanges) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ShardChanges) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
+func (x *ShardChanges) GetDroppedTombstonePosition() uint64 {
+	if x != nil {
+		return x.DroppedTombstonePosition
+	}
+	return 0
+}
+
+type ReadChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A write is omitted only if one at or below the applied position supersedes it.
+	Coverage *Coverage `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// shards[i] belongs to coverage.shards[i]. It is empty if limits is.
+	Shards        []*ShardChanges `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChangesResponse) Reset() {
+	*x = ReadChangesResponse{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChangesResponse) ProtoMessage() {}
+
+func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
+func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ReadChangesResponse) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+func (x *ReadChangesResponse) GetShards() []*ShardChanges {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type WaitForChangesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Selection     *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForChangesRequest) Reset() {
+	*x = WaitForChangesRequest{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForChangesRequest) ProtoMessage() {}
+
+func (x *WaitForChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForChangesRequest.ProtoReflect.Descriptor instead.
+func (*WaitForChangesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *WaitForChangesRequest) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+type WaitForChangesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Coverage      *Coverage              `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForChangesResponse) Reset() {
+	*x = WaitForChangesResponse{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForChangesResponse) ProtoMessage() {}
+
+func (x *WaitForChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForChangesResponse.ProtoReflect.Descriptor instead.
+func (*WaitForChangesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *WaitForChangesResponse) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
 type CountRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Selection *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
@@ -2044,7 +2432,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2444,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2457,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CountRequest) GetSelection() *Selection {
@@ -2127,7 +2515,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2527,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2540,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CountResponse) GetCoverage() *Coverage {
@@ -2192,7 +2580,7 @@ type FacetCounts struct {
 
 func (x *FacetCounts) Reset() {
 	*x = FacetCounts{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2592,7 @@ func (x *FacetCounts) String() string {
 func (*FacetCounts) ProtoMessage() {}
 
 func (x *FacetCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2605,7 @@ func (x *FacetCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetCounts.ProtoReflect.Descriptor instead.
 func (*FacetCounts) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FacetCounts) GetTerms() [][]byte {
@@ -2258,7 +2646,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2658,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2671,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetStatusRequest) GetCollectionId() uint64 {
@@ -2321,7 +2709,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2721,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2734,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardStatus) GetCollectionId() uint64 {
@@ -2454,7 +2842,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2854,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2867,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetStatusResponse) GetShards() []*ShardStatus {
@@ -2531,7 +2919,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2931,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2944,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *IndexStatus) GetCollectionId() uint64 {
@@ -2618,7 +3006,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +3018,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +3031,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LocateKeyRequest) GetCollectionId() uint64 {
@@ -2678,7 +3066,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +3078,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +3091,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LocateKeyResponse) GetStatus() *ShardStatus {
@@ -2750,7 +3138,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +3150,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +3163,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExportShardRequest) GetSelection() *Selection {
@@ -2796,7 +3184,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[34]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +3196,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[34]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +3209,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExportShardResponse) GetAppliedPosition() uint64 {
@@ -2846,7 +3234,7 @@ type GetLoadRequest struct {
 
 func (x *GetLoadRequest) Reset() {
 	*x = GetLoadRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[35]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +3246,7 @@ func (x *GetLoadRequest) String() string {
 func (*GetLoadRequest) ProtoMessage() {}
 
 func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[35]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +3259,7 @@ func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadRequest.ProtoReflect.Descriptor instead.
 func (*GetLoadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{41}
 }
 
 type GetLoadResponse struct {
@@ -2890,7 +3278,7 @@ type GetLoadResponse struct {
 
 func (x *GetLoadResponse) Reset() {
 	*x = GetLoadResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[36]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3290,7 @@ func (x *GetLoadResponse) String() string {
 func (*GetLoadResponse) ProtoMessage() {}
 
 func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[36]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3303,7 @@ func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadResponse.ProtoReflect.Descriptor instead.
 func (*GetLoadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetLoadResponse) GetCoreTimeNs() int64 {
@@ -3121,7 +3509,37 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\fScanResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12-\n" +
 	"\x05pages\x18\x02 \x03(\v2\x17.veclog.query.ShardPageR\x05pages\x12<\n" +
-	"\fordered_page\x18( \x01(\v2\x19.veclog.query.OrderedPageR\vorderedPage\"\xe2\x01\n" +
+	"\fordered_page\x18( \x01(\v2\x19.veclog.query.OrderedPageR\vorderedPage\"\x96\x02\n" +
+	"\x12ReadChangesRequest\x125\n" +
+	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12'\n" +
+	"\x0fstart_positions\x18\x02 \x03(\x04R\x0estartPositions\x12\x16\n" +
+	"\x06limits\x18\x03 \x03(\rR\x06limits\x12\x1f\n" +
+	"\vspare_count\x18\x04 \x01(\rR\n" +
+	"spareCount\x12!\n" +
+	"\fomit_vectors\x18\x05 \x01(\bR\vomitVectors\x12#\n" +
+	"\ris_background\x18\x06 \x01(\bR\fisBackground\x12\x1f\n" +
+	"\vfirst_shard\x18\a \x01(\rR\n" +
+	"firstShard\"\xa2\x01\n" +
+	"\x06Change\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06vector\x18\x05 \x01(\fR\x06vector\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x06 \x01(\fR\n" +
+	"attributes\"\x9f\x01\n" +
+	"\fShardChanges\x12.\n" +
+	"\achanges\x18\x01 \x03(\v2\x14.veclog.query.ChangeR\achanges\x12!\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12<\n" +
+	"\x1adropped_tombstone_position\x18\x03 \x01(\x04R\x18droppedTombstonePosition\"}\n" +
+	"\x13ReadChangesResponse\x122\n" +
+	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x122\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1a.veclog.query.ShardChangesR\x06shards\"N\n" +
+	"\x15WaitForChangesRequest\x125\n" +
+	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\"L\n" +
+	"\x16WaitForChangesResponse\x122\n" +
+	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\"\xe2\x01\n" +
 	"\fCountRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06filter\x18\x02 \x01(\tR\x06filter\x12+\n" +
@@ -3215,14 +3633,16 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x13SEARCH_METHOD_LISTS\x10\x04\x12\x19\n" +
 	"\x15SEARCH_METHOD_MATCHES\x10\x05\x12\x1b\n" +
 	"\x17SEARCH_METHOD_FULL_PASS\x10\x06\x12\x16\n" +
-	"\x12SEARCH_METHOD_TEXT\x10\a2\xf1\x05\n" +
+	"\x12SEARCH_METHOD_TEXT\x10\a2\xa2\a\n" +
 	"\x05Query\x12C\n" +
 	"\x06Search\x12\x1b.veclog.query.SearchRequest\x1a\x1c.veclog.query.SearchResponse\x12L\n" +
 	"\x0eStreamSearches\x12\x19.veclog.query.SearchCalls\x1a\x1b.veclog.query.SearchResults(\x010\x01\x12:\n" +
 	"\x03Get\x12\x18.veclog.query.GetRequest\x1a\x19.veclog.query.GetResponse\x12@\n" +
 	"\x05Count\x12\x1a.veclog.query.CountRequest\x1a\x1b.veclog.query.CountResponse\x12^\n" +
 	"\x11GetTextStatistics\x12#.veclog.query.TextStatisticsRequest\x1a$.veclog.query.TextStatisticsResponse\x12=\n" +
-	"\x04Scan\x12\x19.veclog.query.ScanRequest\x1a\x1a.veclog.query.ScanResponse\x12T\n" +
+	"\x04Scan\x12\x19.veclog.query.ScanRequest\x1a\x1a.veclog.query.ScanResponse\x12R\n" +
+	"\vReadChanges\x12 .veclog.query.ReadChangesRequest\x1a!.veclog.query.ReadChangesResponse\x12[\n" +
+	"\x0eWaitForChanges\x12#.veclog.query.WaitForChangesRequest\x1a$.veclog.query.WaitForChangesResponse\x12T\n" +
 	"\vExportShard\x12 .veclog.query.ExportShardRequest\x1a!.veclog.query.ExportShardResponse0\x01\x12L\n" +
 	"\tGetStatus\x12\x1e.veclog.query.GetStatusRequest\x1a\x1f.veclog.query.GetStatusResponse\x12L\n" +
 	"\tLocateKey\x12\x1e.veclog.query.LocateKeyRequest\x1a\x1f.veclog.query.LocateKeyResponse\x12F\n" +
@@ -3241,7 +3661,7 @@ func file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_querypb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(SearchMethod)(0),              // 0: veclog.query.SearchMethod
 	(*Selection)(nil),              // 1: veclog.query.Selection
@@ -3268,21 +3688,27 @@ var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(*OrderedPage)(nil),            // 22: veclog.query.OrderedPage
 	(*ShardPage)(nil),              // 23: veclog.query.ShardPage
 	(*ScanResponse)(nil),           // 24: veclog.query.ScanResponse
-	(*CountRequest)(nil),           // 25: veclog.query.CountRequest
-	(*CountResponse)(nil),          // 26: veclog.query.CountResponse
-	(*FacetCounts)(nil),            // 27: veclog.query.FacetCounts
-	(*GetStatusRequest)(nil),       // 28: veclog.query.GetStatusRequest
-	(*ShardStatus)(nil),            // 29: veclog.query.ShardStatus
-	(*GetStatusResponse)(nil),      // 30: veclog.query.GetStatusResponse
-	(*IndexStatus)(nil),            // 31: veclog.query.IndexStatus
-	(*LocateKeyRequest)(nil),       // 32: veclog.query.LocateKeyRequest
-	(*LocateKeyResponse)(nil),      // 33: veclog.query.LocateKeyResponse
-	(*ExportShardRequest)(nil),     // 34: veclog.query.ExportShardRequest
-	(*ExportShardResponse)(nil),    // 35: veclog.query.ExportShardResponse
-	(*GetLoadRequest)(nil),         // 36: veclog.query.GetLoadRequest
-	(*GetLoadResponse)(nil),        // 37: veclog.query.GetLoadResponse
-	nil,                            // 38: veclog.query.GetStatusResponse.TermIndexErrorsEntry
-	nil,                            // 39: veclog.query.GetLoadResponse.RunTimesNsEntry
+	(*ReadChangesRequest)(nil),     // 25: veclog.query.ReadChangesRequest
+	(*Change)(nil),                 // 26: veclog.query.Change
+	(*ShardChanges)(nil),           // 27: veclog.query.ShardChanges
+	(*ReadChangesResponse)(nil),    // 28: veclog.query.ReadChangesResponse
+	(*WaitForChangesRequest)(nil),  // 29: veclog.query.WaitForChangesRequest
+	(*WaitForChangesResponse)(nil), // 30: veclog.query.WaitForChangesResponse
+	(*CountRequest)(nil),           // 31: veclog.query.CountRequest
+	(*CountResponse)(nil),          // 32: veclog.query.CountResponse
+	(*FacetCounts)(nil),            // 33: veclog.query.FacetCounts
+	(*GetStatusRequest)(nil),       // 34: veclog.query.GetStatusRequest
+	(*ShardStatus)(nil),            // 35: veclog.query.ShardStatus
+	(*GetStatusResponse)(nil),      // 36: veclog.query.GetStatusResponse
+	(*IndexStatus)(nil),            // 37: veclog.query.IndexStatus
+	(*LocateKeyRequest)(nil),       // 38: veclog.query.LocateKeyRequest
+	(*LocateKeyResponse)(nil),      // 39: veclog.query.LocateKeyResponse
+	(*ExportShardRequest)(nil),     // 40: veclog.query.ExportShardRequest
+	(*ExportShardResponse)(nil),    // 41: veclog.query.ExportShardResponse
+	(*GetLoadRequest)(nil),         // 42: veclog.query.GetLoadRequest
+	(*GetLoadResponse)(nil),        // 43: veclog.query.GetLoadResponse
+	nil,                            // 44: veclog.query.GetStatusResponse.TermIndexErrorsEntry
+	nil,                            // 45: veclog.query.GetLoadResponse.RunTimesNsEntry
 }
 var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	2,  // 0: veclog.query.Selection.probe_set:type_name -> veclog.query.ProbeSet
@@ -3314,42 +3740,52 @@ var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	3,  // 26: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
 	23, // 27: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
 	22, // 28: veclog.query.ScanResponse.ordered_page:type_name -> veclog.query.OrderedPage
-	1,  // 29: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
-	6,  // 30: veclog.query.CountRequest.text:type_name -> veclog.query.TextQuery
-	3,  // 31: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
-	27, // 32: veclog.query.CountResponse.facets:type_name -> veclog.query.FacetCounts
-	29, // 33: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
-	31, // 34: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
-	38, // 35: veclog.query.GetStatusResponse.term_index_errors:type_name -> veclog.query.GetStatusResponse.TermIndexErrorsEntry
-	29, // 36: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
-	1,  // 37: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
-	17, // 38: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
-	39, // 39: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
-	4,  // 40: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	13, // 41: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
-	16, // 42: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	25, // 43: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	7,  // 44: veclog.query.Query.GetTextStatistics:input_type -> veclog.query.TextStatisticsRequest
-	20, // 45: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
-	34, // 46: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
-	28, // 47: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	32, // 48: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	36, // 49: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
-	10, // 50: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	15, // 51: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
-	18, // 52: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	26, // 53: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	8,  // 54: veclog.query.Query.GetTextStatistics:output_type -> veclog.query.TextStatisticsResponse
-	24, // 55: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
-	35, // 56: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
-	30, // 57: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	33, // 58: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	37, // 59: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
-	50, // [50:60] is the sub-list for method output_type
-	40, // [40:50] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	1,  // 29: veclog.query.ReadChangesRequest.selection:type_name -> veclog.query.Selection
+	26, // 30: veclog.query.ShardChanges.changes:type_name -> veclog.query.Change
+	3,  // 31: veclog.query.ReadChangesResponse.coverage:type_name -> veclog.query.Coverage
+	27, // 32: veclog.query.ReadChangesResponse.shards:type_name -> veclog.query.ShardChanges
+	1,  // 33: veclog.query.WaitForChangesRequest.selection:type_name -> veclog.query.Selection
+	3,  // 34: veclog.query.WaitForChangesResponse.coverage:type_name -> veclog.query.Coverage
+	1,  // 35: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
+	6,  // 36: veclog.query.CountRequest.text:type_name -> veclog.query.TextQuery
+	3,  // 37: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
+	33, // 38: veclog.query.CountResponse.facets:type_name -> veclog.query.FacetCounts
+	35, // 39: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
+	37, // 40: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
+	44, // 41: veclog.query.GetStatusResponse.term_index_errors:type_name -> veclog.query.GetStatusResponse.TermIndexErrorsEntry
+	35, // 42: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
+	1,  // 43: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
+	17, // 44: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
+	45, // 45: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
+	4,  // 46: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	13, // 47: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
+	16, // 48: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	31, // 49: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	7,  // 50: veclog.query.Query.GetTextStatistics:input_type -> veclog.query.TextStatisticsRequest
+	20, // 51: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
+	25, // 52: veclog.query.Query.ReadChanges:input_type -> veclog.query.ReadChangesRequest
+	29, // 53: veclog.query.Query.WaitForChanges:input_type -> veclog.query.WaitForChangesRequest
+	40, // 54: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	34, // 55: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	38, // 56: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	42, // 57: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
+	10, // 58: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	15, // 59: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
+	18, // 60: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	32, // 61: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	8,  // 62: veclog.query.Query.GetTextStatistics:output_type -> veclog.query.TextStatisticsResponse
+	24, // 63: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
+	28, // 64: veclog.query.Query.ReadChanges:output_type -> veclog.query.ReadChangesResponse
+	30, // 65: veclog.query.Query.WaitForChanges:output_type -> veclog.query.WaitForChangesResponse
+	41, // 66: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	36, // 67: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	39, // 68: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	43, // 69: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
+	58, // [58:70] is the sub-list for method output_type
+	46, // [46:58] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_querypb_query_proto_init() }
@@ -3358,14 +3794,14 @@ func file_internal_cluster_rpc_querypb_query_proto_init() {
 		return
 	}
 	file_internal_cluster_rpc_querypb_query_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_cluster_rpc_querypb_query_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_cluster_rpc_querypb_query_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_querypb_query_proto_rawDesc), len(file_internal_cluster_rpc_querypb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,8 @@ const (
 	Query_Count_FullMethodName             = "/veclog.query.Query/Count"
 	Query_GetTextStatistics_FullMethodName = "/veclog.query.Query/GetTextStatistics"
 	Query_Scan_FullMethodName              = "/veclog.query.Query/Scan"
+	Query_ReadChanges_FullMethodName       = "/veclog.query.Query/ReadChanges"
+	Query_WaitForChanges_FullMethodName    = "/veclog.query.Query/WaitForChanges"
 	Query_ExportShard_FullMethodName       = "/veclog.query.Query/ExportShard"
 	Query_GetStatus_FullMethodName         = "/veclog.query.Query/GetStatus"
 	Query_LocateKey_FullMethodName         = "/veclog.query.Query/LocateKey"
@@ -46,6 +48,10 @@ type QueryClient interface {
 	GetTextStatistics(ctx context.Context, in *TextStatisticsRequest, opts ...grpc.CallOption) (*TextStatisticsResponse, error)
 	// Returns the next rows of the selected shards in the order of ScanCursor.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// Returns the writes after a position in each selected shard. It and WaitForChanges need feature version 5.
+	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
+	// Returns once a selected shard has applied its minimum position, or after the wait timeout. The coverage has only such shards.
+	WaitForChanges(ctx context.Context, in *WaitForChangesRequest, opts ...grpc.CallOption) (*WaitForChangesResponse, error)
 	// Streams the live rows of the one selected shard, or fails with UNAVAILABLE if no view qualifies.
 	ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error)
 	// Describes the shards that the node holds, without waiting for any.
@@ -127,6 +133,26 @@ func (c *queryClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *queryClient) ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadChangesResponse)
+	err := c.cc.Invoke(ctx, Query_ReadChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *queryClient) WaitForChanges(ctx context.Context, in *WaitForChangesRequest, opts ...grpc.CallOption) (*WaitForChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WaitForChangesResponse)
+	err := c.cc.Invoke(ctx, Query_WaitForChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *queryClient) ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Query_ServiceDesc.Streams[1], Query_ExportShard_FullMethodName, cOpts...)
@@ -191,6 +217,10 @@ type QueryServer interface {
 	GetTextStatistics(context.Context, *TextStatisticsRequest) (*TextStatisticsResponse, error)
 	// Returns the next rows of the selected shards in the order of ScanCursor.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
+	// Returns the writes after a position in each selected shard. It and WaitForChanges need feature version 5.
+	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
+	// Returns once a selected shard has applied its minimum position, or after the wait timeout. The coverage has only such shards.
+	WaitForChanges(context.Context, *WaitForChangesRequest) (*WaitForChangesResponse, error)
 	// Streams the live rows of the one selected shard, or fails with UNAVAILABLE if no view qualifies.
 	ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error
 	// Describes the shards that the node holds, without waiting for any.
@@ -226,6 +256,12 @@ func (UnimplementedQueryServer) GetTextStatistics(context.Context, *TextStatisti
 }
 func (UnimplementedQueryServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedQueryServer) ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadChanges not implemented")
+}
+func (UnimplementedQueryServer) WaitForChanges(context.Context, *WaitForChangesRequest) (*WaitForChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WaitForChanges not implemented")
 }
 func (UnimplementedQueryServer) ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error {
 	return status.Error(codes.Unimplemented, "method ExportShard not implemented")
@@ -357,6 +393,42 @@ func _Query_Scan_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Query_ReadChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QueryServer).ReadChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Query_ReadChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QueryServer).ReadChanges(ctx, req.(*ReadChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Query_WaitForChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WaitForChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QueryServer).WaitForChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Query_WaitForChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QueryServer).WaitForChanges(ctx, req.(*WaitForChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Query_ExportShard_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ExportShardRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -448,6 +520,14 @@ var Query_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Scan",
 			Handler:    _Query_Scan_Handler,
+		},
+		{
+			MethodName: "ReadChanges",
+			Handler:    _Query_ReadChanges_Handler,
+		},
+		{
+			MethodName: "WaitForChanges",
+			Handler:    _Query_WaitForChanges_Handler,
 		},
 		{
 			MethodName: "GetStatus",
