@@ -55,6 +55,8 @@ type memoryBudget struct {
 	termLimit int64
 	// responseLimit bounds the responses that are being built or sent.
 	responseLimit int64
+	// facetBytes is the memory of the facets that are being counted, which is limited to half as much.
+	facetBytes atomic.Int64
 	// heapLimit is the garbage collector's limit, which does not count mapped chunks.
 	heapLimit int64
 	// garbageBytes is the part of heapLimit that is reserved for garbage.

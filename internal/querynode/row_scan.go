@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
@@ -86,6 +87,9 @@ func (n *queryNode) Scan(ctx context.Context, request *querypb.ScanRequest) (*qu
 	}
 	if scan.filter, err = compileRowFilter(ctx, request.Filter); err != nil {
 		return nil, convertRequestError(ctx, fmt.Errorf("filter: %w", err))
+	}
+	if request.Order != nil {
+		return n.scanInOrder(ctx, collection.indexes, shards, scan.filter, request)
 	}
 	slices.SortFunc(shards, func(left, right *servedShard) int { return cmp.Compare(left.id.Index, right.id.Index) })
 	job := n.cores.StartJob(ctx, getReadClass(shards, kindRowRead, scan.filter))
@@ -240,15 +244,9 @@ func (s *rowScan) appendMatches(page *querypb.ShardPage, matches []orderedRow, e
 		if s.isFull() {
 			return nil
 		}
-		row := &querypb.Row{Key: string(match.GetKey()), Version: match.GetVersion()}
-		if !s.request.OmitAttributes {
-			row.Attributes = bytes.Clone(match.GetAttributes())
-		}
-		if s.request.IncludeVector {
-			if err := new(replica.RowVerifier).VerifyVector(match.StoredRow); err != nil {
-				return err
-			}
-			setRowVector(row, bytes.Clone(match.GetStoredVector()), match.GetVectorType())
+		row, err := copyScannedRow(match.StoredRow, s.request)
+		if err != nil {
+			return err
 		}
 		page.Rows, page.Orders = append(page.Rows, row), append(page.Orders, match.order)
 		next.Order, next.Key = match.order, row.Key
@@ -258,4 +256,21 @@ func (s *rowScan) appendMatches(page *querypb.ShardPage, matches []orderedRow, e
 		next.Shard, next.Order = next.Shard+1, 0
 	}
 	return nil
+}
+
+// copyScannedRow returns the content that request selects of a row whose fields are verified.
+func copyScannedRow(stored replica.StoredRow, request *querypb.ScanRequest) (*querypb.Row, error) {
+	row := &querypb.Row{Key: string(stored.GetKey()), Version: stored.GetVersion()}
+	if len(request.OutputAttributes) > 0 {
+		row.Attributes = attributes.AppendSelected(nil, stored.GetAttributes(), request.OutputAttributes)
+	} else if !request.OmitAttributes {
+		row.Attributes = bytes.Clone(stored.GetAttributes())
+	}
+	if request.IncludeVector {
+		if err := new(replica.RowVerifier).VerifyVector(stored); err != nil {
+			return nil, err
+		}
+		setRowVector(row, bytes.Clone(stored.GetStoredVector()), stored.GetVectorType())
+	}
+	return row, nil
 }

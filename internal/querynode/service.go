@@ -203,8 +203,8 @@ func (n *queryNode) Count(ctx context.Context, request *querypb.CountRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if request.Filter != "" && len(shards) > 0 {
-		return n.countMatches(ctx, collection.indexes, shards, request.Filter)
+	if (request.Filter != "" || len(request.Facets) > 0) && len(shards) > 0 {
+		return n.countMatches(ctx, collection.indexes, shards, request)
 	}
 	response := &querypb.CountResponse{Coverage: n.startCoverage(request.Selection, shards)}
 	for _, served := range shards {

@@ -25,6 +25,8 @@ var responseOptions = protojson.MarshalOptions{UseProtoNames: true, EmitUnpopula
 func MarshalJSON(response proto.Message) ([]byte, error) {
 	if written, isWrite := response.(*veclogv1.WriteResponse); isWrite && len(written.SkippedKeys) == 0 && written.DeletedCount == 0 {
 		return encodeWriteResponse(written), nil
+	} else if count, isCount := response.(*veclogv1.CountResponse); isCount {
+		return encodeCountResponse(count)
 	}
 	return responseOptions.Marshal(response)
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 )
@@ -12,33 +14,12 @@ import (
 // reader serves the calls that read rows.
 type reader struct{ *fanout.Reader }
 
-func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) (*veclogv1.CountResponse, error) {
-	route, err := r.RouteRead(ctx, request)
-	if err != nil {
-		return nil, err
+// requireVersion5 refuses the field with fieldName, which a query node of feature version 4 would ignore.
+func (r *reader) requireVersion5(fieldName string) error {
+	if err := feature.Require(r.Catalog.GetState().FeatureVersion, feature.Version5); err != nil {
+		return apierror.NewInvalid("%s: %v", fieldName, err)
 	}
-	if err := refuseUnimplementedFields(request, "text", "text_operator", "facets", "facet_limit"); err != nil {
-		return nil, err
-	}
-	if request.Filter != "" {
-		if err := bindFilter(ctx, &request.Filter, route.Attributes); err != nil {
-			return nil, err
-		}
-	}
-	responses, position, err := fanout.ReadShards(ctx, r.Reader, route, fanout.Query[*querypb.CountResponse]{
-		Shards: route.AllShards,
-		Send: func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.CountResponse, error) {
-			return client.Count(ctx, &querypb.CountRequest{Selection: selection, Filter: request.Filter})
-		},
-	})
-	if err != nil {
-		return nil, err
-	}
-	total := &veclogv1.CountResponse{Position: position}
-	for _, response := range responses {
-		total.RowCount += response.RowCount
-	}
-	return total, nil
+	return nil
 }
 
 func (r *reader) getRows(ctx context.Context, request *veclogv1.GetRequest) (*encode.Rows, error) {

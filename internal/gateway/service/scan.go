@@ -3,10 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
-	"encoding/binary"
-	"errors"
-	"hash/crc32"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
@@ -17,49 +14,16 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 )
 
-const (
-	defaultScanLimit = 1000
-
-	// docs/formats/cursor.md specifies the layout.
-	cursorVersion    = 1
-	cursorHeaderSize = 22
-)
-
-// scanCursor is the content of ScanRequest.cursor.
-type scanCursor struct {
-	collectionID uint64
-	next         *querypb.ScanCursor
-	// hasRequirement is set if an earlier page had positions or was strong.
-	hasRequirement bool
-}
-
-func (c scanCursor) encode() string {
-	data := []byte{cursorVersion, 0}
-	if c.hasRequirement {
-		data[1] = 1
-	}
-	data = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(data, c.collectionID), c.next.Shard)
-	data = append(binary.LittleEndian.AppendUint64(data, c.next.Order), c.next.Key...)
-	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
-}
-
-func decodeCursor(text string) (scanCursor, error) {
-	data, err := base64.RawURLEncoding.DecodeString(text)
-	size := len(data) - crc32.Size
-	if err != nil || size < cursorHeaderSize || size > cursorHeaderSize+shard.MaxKeySize || data[0] != cursorVersion ||
-		binary.LittleEndian.Uint32(data[size:]) != crc32.ChecksumIEEE(data[:size]) {
-		return scanCursor{}, errors.New("expected the next_cursor of an earlier page")
-	}
-	next := &querypb.ScanCursor{Shard: binary.LittleEndian.Uint32(data[10:]), Order: binary.LittleEndian.Uint64(data[14:]), Key: string(data[cursorHeaderSize:size])}
-	return scanCursor{binary.LittleEndian.Uint64(data[2:]), next, data[1] != 0}, nil
-}
+const defaultScanLimit = 1000
 
 // routeScan returns the start of the requested page.
 func (r *reader) routeScan(ctx context.Context, request *veclogv1.ScanRequest) (route *fanout.ReadRoute, cursor scanCursor, err error) {
-	cursor.next = &querypb.ScanCursor{}
+	cursor.next, cursor.orderHash = &querypb.ScanCursor{}, computeOrderHash(request)
 	if request.Cursor != "" {
 		if cursor, err = decodeCursor(request.Cursor); err != nil {
 			return nil, cursor, apierror.NewInvalid("cursor: value is %.64q, %v", request.Cursor, err)
+		} else if cursor.orderHash != computeOrderHash(request) {
+			return nil, cursor, apierror.NewInvalid("cursor: value %.64q belongs to another order; send the order_by and descending of its page unchanged", request.Cursor)
 		}
 		state, err := r.GetCatalogStateForID(ctx, request.Collection, cursor.collectionID)
 		if err != nil {
@@ -92,18 +56,21 @@ func (r *reader) scanRows(ctx context.Context, request *veclogv1.ScanRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := refuseUnimplementedFields(request, "order_by", "descending", "output_attributes", "omit_attributes"); err != nil {
+	if err := r.validateScan(route, request); err != nil {
 		return nil, err
-	}
-	if request.Limit != nil && (*request.Limit < 1 || *request.Limit > limits.MaxRowCount) {
-		return nil, apierror.NewInvalid("limit: value is %d, expected 1 to %d", *request.Limit, limits.MaxRowCount)
 	}
 	if err := bindFilter(ctx, &request.Filter, route.Attributes); err != nil {
 		return nil, err
 	}
 	scan := fanout.Scan{
 		Route: route, EndShard: route.Schema.ShardCount, Limit: int(cmp.Or(request.GetLimit(), defaultScanLimit)),
-		Options: &querypb.ScanRequest{Filter: request.Filter, IncludeVector: request.IncludeVector},
+		Options: &querypb.ScanRequest{
+			Filter: request.Filter, IncludeVector: request.IncludeVector,
+			OutputAttributes: slices.Sorted(slices.Values(request.OutputAttributes)), OmitAttributes: request.OmitAttributes,
+		},
+	}
+	if request.OrderBy != "" {
+		scan.Options.Order = &querypb.ScanOrder{Attribute: request.OrderBy, IsDescending: request.Descending, StartValue: cursor.value, StartKey: cursor.next.Key}
 	}
 	vectorSize := 0
 	if request.IncludeVector {
@@ -113,18 +80,54 @@ func (r *reader) scanRows(ctx context.Context, request *veclogv1.ScanRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	page, err := r.ReadPage(ctx, scan, cursor.next, reservation)
+	rows, response, err := r.readScanPage(ctx, scan, cursor, reservation)
 	if err != nil {
 		return nil, err
+	}
+	if request.UseAttributesJson {
+		if response.AttributesJson, err = encode.ExtractAttributesJSON(rows); err != nil {
+			return nil, err
+		}
+	}
+	return reservation.HoldRows(encode.NewRows(response, "rows", encode.ConvertRows(ctx, rows, route.Space.Type)))
+}
+
+// readScanPage returns the rows after cursor, and the response without them.
+func (r *reader) readScanPage(ctx context.Context, scan fanout.Scan, cursor scanCursor, reservation *fanout.RowReservation) ([]*querypb.Row, *veclogv1.ScanResponse, error) {
+	if scan.Options.Order != nil {
+		page, err := r.ReadOrderedPage(ctx, scan, reservation)
+		response := &veclogv1.ScanResponse{Position: page.Position}
+		if page.Last != nil {
+			cursor.next, cursor.value = &querypb.ScanCursor{Key: string(page.Last.Key)}, page.Last.Value
+			response.NextCursor = cursor.encode()
+		}
+		return page.Rows, response, err
+	}
+	page, err := r.ReadPage(ctx, scan, cursor.next, reservation)
+	if err != nil {
+		return nil, nil, err
 	}
 	response := &veclogv1.ScanResponse{Position: page.Position.Encode()}
 	if cursor.next = page.Next; page.Next.Shard < scan.EndShard {
 		response.NextCursor = cursor.encode()
 	}
-	if request.UseAttributesJson {
-		if response.AttributesJson, err = encode.ExtractAttributesJSON(page.Rows); err != nil {
-			return nil, err
-		}
+	return page.Rows, response, nil
+}
+
+func (r *reader) validateScan(route *fanout.ReadRoute, request *veclogv1.ScanRequest) error {
+	if request.Limit != nil && (*request.Limit < 1 || *request.Limit > limits.MaxRowCount) {
+		return apierror.NewInvalid("limit: value is %d, expected 1 to %d", *request.Limit, limits.MaxRowCount)
 	}
-	return reservation.HoldRows(encode.NewRows(response, "rows", encode.ConvertRows(ctx, page.Rows, route.Space.Type)))
+	if err := validateOutputAttributes(request, route.Attributes); err != nil {
+		return err
+	}
+	switch {
+	case request.OrderBy != "":
+		return cmp.Or(validateScalarAttribute("order_by", request.OrderBy, route.Attributes), r.requireVersion5("order_by"))
+	case request.Descending:
+		return apierror.NewInvalid("descending: value is true, expected false because order_by is empty")
+	case len(request.OutputAttributes) > 0:
+		return r.requireVersion5("output_attributes")
+	}
+	return nil
 }

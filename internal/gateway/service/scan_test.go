@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzDecodeCursor(f *testing.F) {
-	f.Add(scanCursor{7, &querypb.ScanCursor{Shard: 1, Order: 1 << 35, Key: "photo"}, true}.encode())
+	f.Add(scanCursor{collectionID: 7, next: &querypb.ScanCursor{Shard: 1, Order: 1 << 35, Key: "photo"}, hasRequirement: true}.encode())
 	f.Add("")
 	f.Fuzz(func(t *testing.T, text string) {
 		if cursor, err := decodeCursor(text); err == nil {
@@ -21,7 +21,7 @@ func FuzzDecodeCursor(f *testing.F) {
 }
 
 func TestTruncatedCursorIsInvalid(t *testing.T) {
-	text := scanCursor{7, &querypb.ScanCursor{Shard: 1, Order: 1 << 35, Key: "photo"}, true}.encode()
+	text := scanCursor{collectionID: 7, next: &querypb.ScanCursor{Shard: 1, Order: 1 << 35, Key: "photo"}, hasRequirement: true}.encode()
 	cursor, err := decodeCursor(text)
 	require.NoError(t, err)
 	require.Equal(t, []any{uint64(7), uint32(1), uint64(1 << 35), "photo", true}, []any{cursor.collectionID, cursor.next.Shard, cursor.next.Order, cursor.next.Key, cursor.hasRequirement})

@@ -211,20 +211,31 @@ func validateGrouping(request *veclogv1.SearchRequest, schema *attributeschema.S
 	case request.GroupBy == "":
 		return nil
 	}
-	groupType, err := resolveAttributeName(request.GroupBy, schema)
+	return validateScalarAttribute("group_by", request.GroupBy, schema)
+}
+
+// validateScalarAttribute checks the name of an attribute, which the request holds in its field fieldName.
+func validateScalarAttribute(fieldName, name string, schema *attributeschema.Schema) error {
+	declaredType, err := resolveAttributeName(name, schema)
 	if err != nil {
-		return apierror.NewInvalid("group_by: %v", err)
-	} else if groupType.IsContainer() {
-		return apierror.NewInvalid("group_by: attribute %q has type %s, expected a string, a number or a boolean", request.GroupBy, groupType)
+		return apierror.NewInvalid("%s: %v", fieldName, err)
+	} else if declaredType.IsContainer() {
+		return apierror.NewInvalid("%s: attribute %q has type %s, expected a string, a number or a boolean", fieldName, name, declaredType)
 	}
 	return nil
 }
 
-func validateOutputAttributes(request *veclogv1.SearchRequest, schema *attributeschema.Schema) error {
-	if request.OmitAttributes && len(request.OutputAttributes) > 0 {
-		return apierror.NewInvalid("output_attributes: list has %d names, expected none because omit_attributes is set", len(request.OutputAttributes))
+// projectingRequest is a search or a scan.
+type projectingRequest interface {
+	GetOutputAttributes() []string
+	GetOmitAttributes() bool
+}
+
+func validateOutputAttributes(request projectingRequest, schema *attributeschema.Schema) error {
+	if request.GetOmitAttributes() && len(request.GetOutputAttributes()) > 0 {
+		return apierror.NewInvalid("output_attributes: list has %d names, expected none because omit_attributes is set", len(request.GetOutputAttributes()))
 	}
-	for index, name := range request.OutputAttributes {
+	for index, name := range request.GetOutputAttributes() {
 		if _, err := resolveAttributeName(name, schema); err != nil {
 			return apierror.NewInvalid("output_attributes[%d]: %v", index, err)
 		}

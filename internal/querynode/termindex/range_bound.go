@@ -1,0 +1,84 @@
+package termindex
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/topk"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
+)
+
+// FindBound returns a term of a single-valued column that about rowCount rows of values precede or have, in a direction. It is the
+// nearest term at which any one file or memtable has that many, so the rows that only precede it are fewer than rowCount in each.
+// isFound is false if none has that many rows in values. The result is an estimate, because it counts dead rows and omits uncovered ones.
+func (c *Collection) FindBound(key termquery.Column, values termquery.ValueRange, isDescending bool, rowCount int) (bound string, isFound bool) {
+	target := c.useColumn(key)
+	if target == nil {
+		return "", false
+	}
+	target.lock()
+	m := &Matches{columns: []*column{target}, layouts: []*layout{target.layout.retain()}}
+	tables := make([]tableRows, len(target.memtables))
+	for index, table := range target.memtables {
+		tables[index] = table.tableRows
+	}
+	target.unlock()
+	defer m.Release()
+	narrowValues := func(term []byte, exists bool) {
+		// A corrupt file can yield any term.
+		if exists && values.Start <= string(term) && string(term) < values.End {
+			bound, isFound = string(term), true
+			values, _ = values.SplitAt(bound, isDescending)
+		}
+	}
+	m.guardReads(func() {
+		for s := range m.iterateSegments {
+			narrowValues(s.findTermOfRow(values, isDescending, int64(rowCount)))
+		}
+	})
+	for index := range tables {
+		narrowValues(tables[index].findTermOfRow(values, isDescending, rowCount))
+	}
+	return bound, isFound
+}
+
+// findTermOfRow returns the term of row number rowCount among the rows in values, counted from 1 in a direction.
+func (s *segment) findTermOfRow(values termquery.ValueRange, isDescending bool, rowCount int64) (term []byte, exists bool) {
+	start, end := s.NewCursor(values.Start).GetEarlierPostingCount(), s.NewCursor(values.End).GetEarlierPostingCount()
+	if end-start < rowCount {
+		return nil, false
+	} else if isDescending {
+		return s.NewCursorAtPosting(end - rowCount).GetTerm(), true
+	}
+	return s.NewCursorAtPosting(start + rowCount - 1).GetTerm(), true
+}
+
+// findTermOfRow is segment.findTermOfRow for a memtable.
+func (t *tableRows) findTermOfRow(values termquery.ValueRange, isDescending bool, rowCount int) (term []byte, exists bool) {
+	if len(t.termIDs) < rowCount {
+		return nil, false
+	}
+	direction := 1 - 2*int(convertBool(isDescending))
+	first := topk.Selector[uint32]{Count: rowCount, Compare: func(left, right uint32) int {
+		if left == right || t.termPrefixes[left] != t.termPrefixes[right] {
+			return direction * cmp.Compare(t.termPrefixes[left], t.termPrefixes[right])
+		}
+		return direction * bytes.Compare(t.getTerm(left), t.getTerm(right))
+	}}
+	startPrefix, endPrefix := getPrefix(values.Start), getPrefix(values.End)
+	for index := range t.termIDs {
+		// Times and counters tend to ascend with the rows, so this direction meets the selected rows first.
+		if isDescending {
+			index = len(t.termIDs) - 1 - index
+		}
+		termID := t.termIDs[index]
+		if prefix := t.termPrefixes[termID]; startPrefix <= prefix && prefix <= endPrefix && first.Accepts(termID) &&
+			values.Start <= string(t.getTerm(termID)) && string(t.getTerm(termID)) < values.End {
+			first.Add(termID)
+		}
+	}
+	if !first.IsFull() {
+		return nil, false
+	}
+	return t.getTerm(first.GetSorted()[rowCount-1]), true
+}
