@@ -29,6 +29,9 @@ http:
     - {selector: veclog.v1.Veclog.CreateIndex, post: "/v1/collections/{collection}/index", body: "*"}
     - {selector: veclog.v1.Veclog.DescribeIndex, get: "/v1/collections/{collection}/index"}
     - {selector: veclog.v1.Veclog.DropIndex, delete: "/v1/collections/{collection}/index"}
+    - {selector: veclog.v1.Veclog.CreateTextIndex, post: "/v1/collections/{collection}/text-index", body: "*"}
+    - {selector: veclog.v1.Veclog.DescribeTextIndex, get: "/v1/collections/{collection}/text-index"}
+    - {selector: veclog.v1.Veclog.DropTextIndex, delete: "/v1/collections/{collection}/text-index"}
     - {selector: veclog.v1.Veclog.SetWriteState, post: "/v1/collections/{collection}/write-state", body: "*"}
     - {selector: veclog.v1.Veclog.RecordMirrorCheckpoint, post: "/v1/collections/{collection}/mirror-checkpoint", body: "*"}
     - {selector: veclog.v1.Veclog.DrainNode, post: "/v1/nodes/{node}/drain", body: "*"}

@@ -3403,6 +3403,290 @@ func (*DropIndexResponse) Descriptor() ([]byte, []int) {
 	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
 }
 
+type TextIndex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "building" or "ready". A search or count with a text fails until the index is ready.
+	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// Ascending.
+	Attributes []string `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	Language   string   `protobuf:"bytes,3,opt,name=language,proto3" json:"language,omitempty"`
+	// The share of the shards that have the index.
+	Progress float64 `protobuf:"fixed64,4,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Why a query node cannot build the index, if one reports a failure.
+	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TextIndex) Reset() {
+	*x = TextIndex{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TextIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TextIndex) ProtoMessage() {}
+
+func (x *TextIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TextIndex.ProtoReflect.Descriptor instead.
+func (*TextIndex) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *TextIndex) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *TextIndex) GetAttributes() []string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *TextIndex) GetLanguage() string {
+	if x != nil {
+		return x.Language
+	}
+	return ""
+}
+
+func (x *TextIndex) GetProgress() float64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *TextIndex) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+type CreateTextIndexRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// 1 to 32 names of strings or lists of strings, whose words are indexed together.
+	Attributes []string `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	// "english" (default), which stems words, or "none".
+	Language string `protobuf:"bytes,3,opt,name=language,proto3" json:"language,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection has this ID.
+	ExpectedId    string `protobuf:"bytes,4,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateTextIndexRequest) Reset() {
+	*x = CreateTextIndexRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateTextIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateTextIndexRequest) ProtoMessage() {}
+
+func (x *CreateTextIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateTextIndexRequest.ProtoReflect.Descriptor instead.
+func (*CreateTextIndexRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *CreateTextIndexRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *CreateTextIndexRequest) GetAttributes() []string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *CreateTextIndexRequest) GetLanguage() string {
+	if x != nil {
+		return x.Language
+	}
+	return ""
+}
+
+func (x *CreateTextIndexRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
+type DescribeTextIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeTextIndexRequest) Reset() {
+	*x = DescribeTextIndexRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeTextIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeTextIndexRequest) ProtoMessage() {}
+
+func (x *DescribeTextIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeTextIndexRequest.ProtoReflect.Descriptor instead.
+func (*DescribeTextIndexRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *DescribeTextIndexRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+type DropTextIndexRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection has this ID.
+	ExpectedId    string `protobuf:"bytes,2,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropTextIndexRequest) Reset() {
+	*x = DropTextIndexRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropTextIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropTextIndexRequest) ProtoMessage() {}
+
+func (x *DropTextIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropTextIndexRequest.ProtoReflect.Descriptor instead.
+func (*DropTextIndexRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *DropTextIndexRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *DropTextIndexRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
+type DropTextIndexResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropTextIndexResponse) Reset() {
+	*x = DropTextIndexResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropTextIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropTextIndexResponse) ProtoMessage() {}
+
+func (x *DropTextIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropTextIndexResponse.ProtoReflect.Descriptor instead.
+func (*DropTextIndexResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
+}
+
 type Row struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 512 bytes of UTF-8.
@@ -3427,7 +3711,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +3723,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +3736,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Row) GetKey() string {
@@ -3525,7 +3809,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3821,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3834,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Producer) GetId() []byte {
@@ -3598,7 +3882,7 @@ type GetWriteTicketRequest struct {
 
 func (x *GetWriteTicketRequest) Reset() {
 	*x = GetWriteTicketRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3894,7 @@ func (x *GetWriteTicketRequest) String() string {
 func (*GetWriteTicketRequest) ProtoMessage() {}
 
 func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3907,7 @@ func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetWriteTicketRequest) GetCollection() string {
@@ -3642,7 +3926,7 @@ type GetWriteTicketResponse struct {
 
 func (x *GetWriteTicketResponse) Reset() {
 	*x = GetWriteTicketResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3938,7 @@ func (x *GetWriteTicketResponse) String() string {
 func (*GetWriteTicketResponse) ProtoMessage() {}
 
 func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3951,7 @@ func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketResponse.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetWriteTicketResponse) GetWriteTicket() *WriteTicket {
@@ -3693,7 +3977,7 @@ type WriteTicket struct {
 
 func (x *WriteTicket) Reset() {
 	*x = WriteTicket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +3989,7 @@ func (x *WriteTicket) String() string {
 func (*WriteTicket) ProtoMessage() {}
 
 func (x *WriteTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +4002,7 @@ func (x *WriteTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteTicket.ProtoReflect.Descriptor instead.
 func (*WriteTicket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *WriteTicket) GetValue() []byte {
@@ -3758,7 +4042,7 @@ type CloseProducerRequest struct {
 
 func (x *CloseProducerRequest) Reset() {
 	*x = CloseProducerRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +4054,7 @@ func (x *CloseProducerRequest) String() string {
 func (*CloseProducerRequest) ProtoMessage() {}
 
 func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +4067,7 @@ func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerRequest.ProtoReflect.Descriptor instead.
 func (*CloseProducerRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *CloseProducerRequest) GetCollection() string {
@@ -3822,7 +4106,7 @@ type CloseProducerResponse struct {
 
 func (x *CloseProducerResponse) Reset() {
 	*x = CloseProducerResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +4118,7 @@ func (x *CloseProducerResponse) String() string {
 func (*CloseProducerResponse) ProtoMessage() {}
 
 func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +4131,7 @@ func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerResponse.ProtoReflect.Descriptor instead.
 func (*CloseProducerResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
 }
 
 type InsertRequest struct {
@@ -3878,7 +4162,7 @@ type InsertRequest struct {
 
 func (x *InsertRequest) Reset() {
 	*x = InsertRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3890,7 +4174,7 @@ func (x *InsertRequest) String() string {
 func (*InsertRequest) ProtoMessage() {}
 
 func (x *InsertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3903,7 +4187,7 @@ func (x *InsertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertRequest.ProtoReflect.Descriptor instead.
 func (*InsertRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *InsertRequest) GetCollection() string {
@@ -3994,7 +4278,7 @@ type RowUpdate struct {
 
 func (x *RowUpdate) Reset() {
 	*x = RowUpdate{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4290,7 @@ func (x *RowUpdate) String() string {
 func (*RowUpdate) ProtoMessage() {}
 
 func (x *RowUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4303,7 @@ func (x *RowUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowUpdate.ProtoReflect.Descriptor instead.
 func (*RowUpdate) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RowUpdate) GetKey() string {
@@ -4078,7 +4362,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4374,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4387,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *UpdateRequest) GetCollection() string {
@@ -4181,7 +4465,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4477,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4490,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -4282,7 +4566,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4294,7 +4578,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4307,7 +4591,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -4340,7 +4624,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4636,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4649,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -4406,7 +4690,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4418,7 +4702,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4431,7 +4715,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
@@ -4457,7 +4741,7 @@ type StreamedWrite struct {
 
 func (x *StreamedWrite) Reset() {
 	*x = StreamedWrite{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4753,7 @@ func (x *StreamedWrite) String() string {
 func (*StreamedWrite) ProtoMessage() {}
 
 func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4766,7 @@ func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
 func (*StreamedWrite) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *StreamedWrite) GetId() uint64 {
@@ -4532,7 +4816,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4544,7 +4828,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4557,7 +4841,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *WriteStreamResponse) GetResults() []*StreamedResult {
@@ -4589,7 +4873,7 @@ type StreamedResult struct {
 
 func (x *StreamedResult) Reset() {
 	*x = StreamedResult{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4601,7 +4885,7 @@ func (x *StreamedResult) String() string {
 func (*StreamedResult) ProtoMessage() {}
 
 func (x *StreamedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4898,7 @@ func (x *StreamedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
 func (*StreamedResult) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *StreamedResult) GetId() uint64 {
@@ -4708,7 +4992,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4720,7 +5004,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4733,7 +5017,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -4918,7 +5202,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4930,7 +5214,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4943,7 +5227,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Hit) GetKey() string {
@@ -5019,7 +5303,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5031,7 +5315,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5044,7 +5328,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -5096,7 +5380,7 @@ type QueryNodeProfile struct {
 	DurationMs float64 `protobuf:"fixed64,5,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	// The remaining fields come from the node. They are empty or zero without an answer, and during an upgrade.
 	// The method that gave the answer: "lists" with the index, "matches" if it scored only the rows that pass the filter,
-	// "full_pass" if it evaluated the filter on every row, and otherwise "scan", "scan_during_build" or "scan_without_lists".
+	// "text" for a text alone, "full_pass" if it evaluated the filter on every row, and otherwise "scan", "scan_during_build" or "scan_without_lists".
 	// The other fields include the attempts that preceded it.
 	Method string `protobuf:"bytes,6,opt,name=method,proto3" json:"method,omitempty"`
 	// The wait for other searches, and for the term index.
@@ -5114,7 +5398,7 @@ type QueryNodeProfile struct {
 
 func (x *QueryNodeProfile) Reset() {
 	*x = QueryNodeProfile{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5126,7 +5410,7 @@ func (x *QueryNodeProfile) String() string {
 func (*QueryNodeProfile) ProtoMessage() {}
 
 func (x *QueryNodeProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5139,7 +5423,7 @@ func (x *QueryNodeProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryNodeProfile.ProtoReflect.Descriptor instead.
 func (*QueryNodeProfile) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *QueryNodeProfile) GetNode() string {
@@ -5235,7 +5519,7 @@ type BatchSearchRequest struct {
 
 func (x *BatchSearchRequest) Reset() {
 	*x = BatchSearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5247,7 +5531,7 @@ func (x *BatchSearchRequest) String() string {
 func (*BatchSearchRequest) ProtoMessage() {}
 
 func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5260,7 +5544,7 @@ func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchRequest.ProtoReflect.Descriptor instead.
 func (*BatchSearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *BatchSearchRequest) GetCollection() string {
@@ -5310,7 +5594,7 @@ type BatchSearchResponse struct {
 
 func (x *BatchSearchResponse) Reset() {
 	*x = BatchSearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5322,7 +5606,7 @@ func (x *BatchSearchResponse) String() string {
 func (*BatchSearchResponse) ProtoMessage() {}
 
 func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5335,7 +5619,7 @@ func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchResponse.ProtoReflect.Descriptor instead.
 func (*BatchSearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *BatchSearchResponse) GetResults() []*SearchResponse {
@@ -5368,7 +5652,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5380,7 +5664,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5393,7 +5677,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -5449,7 +5733,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5461,7 +5745,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5474,7 +5758,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -5521,7 +5805,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5533,7 +5817,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5546,7 +5830,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ScanRequest) GetCollection() string {
@@ -5655,7 +5939,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5667,7 +5951,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5680,7 +5964,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -5739,7 +6023,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5751,7 +6035,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5764,7 +6048,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ChangesRequest) GetCollection() string {
@@ -5867,7 +6151,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5879,7 +6163,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5892,7 +6176,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Change) GetKey() string {
@@ -5978,7 +6262,7 @@ type ChangesResponse struct {
 
 func (x *ChangesResponse) Reset() {
 	*x = ChangesResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5990,7 +6274,7 @@ func (x *ChangesResponse) String() string {
 func (*ChangesResponse) ProtoMessage() {}
 
 func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6003,7 +6287,7 @@ func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
 func (*ChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ChangesResponse) GetChanges() []*Change {
@@ -6070,7 +6354,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6082,7 +6366,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6095,7 +6379,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -6173,7 +6457,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6185,7 +6469,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6198,7 +6482,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -6233,7 +6517,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6245,7 +6529,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6258,7 +6542,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Facet) GetAttribute() string {
@@ -6289,7 +6573,7 @@ type FacetValue struct {
 
 func (x *FacetValue) Reset() {
 	*x = FacetValue{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6301,7 +6585,7 @@ func (x *FacetValue) String() string {
 func (*FacetValue) ProtoMessage() {}
 
 func (x *FacetValue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6314,7 +6598,7 @@ func (x *FacetValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
 func (*FacetValue) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *FacetValue) GetValue() *structpb.Value {
@@ -6352,7 +6636,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6364,7 +6648,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6377,7 +6661,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -6426,7 +6710,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6438,7 +6722,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6451,7 +6735,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -6477,7 +6761,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6489,7 +6773,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6502,7 +6786,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -6521,7 +6805,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6533,7 +6817,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6546,7 +6830,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -6565,7 +6849,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6577,7 +6861,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6590,7 +6874,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -6617,7 +6901,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6629,7 +6913,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6642,7 +6926,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -6703,7 +6987,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6715,7 +6999,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6728,7 +7012,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -6748,7 +7032,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6760,7 +7044,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6773,7 +7057,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -6800,7 +7084,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6812,7 +7096,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6825,7 +7109,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -6865,7 +7149,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6877,7 +7161,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6890,7 +7174,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -6959,7 +7243,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6971,7 +7255,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6984,7 +7268,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *GetStatusRequest) GetSelection() *StatusSelection {
@@ -7007,7 +7291,7 @@ type StatusSelection struct {
 
 func (x *StatusSelection) Reset() {
 	*x = StatusSelection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7019,7 +7303,7 @@ func (x *StatusSelection) String() string {
 func (*StatusSelection) ProtoMessage() {}
 
 func (x *StatusSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7032,7 +7316,7 @@ func (x *StatusSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusSelection.ProtoReflect.Descriptor instead.
 func (*StatusSelection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *StatusSelection) GetCollectionName() string {
@@ -7066,7 +7350,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7078,7 +7362,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7091,7 +7375,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -7151,7 +7435,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7163,7 +7447,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7176,7 +7460,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -7236,7 +7520,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7248,7 +7532,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7261,7 +7545,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -7373,7 +7657,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7385,7 +7669,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7398,7 +7682,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -7459,7 +7743,7 @@ type CallCounters struct {
 
 func (x *CallCounters) Reset() {
 	*x = CallCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7471,7 +7755,7 @@ func (x *CallCounters) String() string {
 func (*CallCounters) ProtoMessage() {}
 
 func (x *CallCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7484,7 +7768,7 @@ func (x *CallCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallCounters.ProtoReflect.Descriptor instead.
 func (*CallCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{107}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *CallCounters) GetMethod() string {
@@ -7551,7 +7835,7 @@ type ErrorCounter struct {
 
 func (x *ErrorCounter) Reset() {
 	*x = ErrorCounter{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7563,7 +7847,7 @@ func (x *ErrorCounter) String() string {
 func (*ErrorCounter) ProtoMessage() {}
 
 func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7576,7 +7860,7 @@ func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorCounter.ProtoReflect.Descriptor instead.
 func (*ErrorCounter) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{108}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *ErrorCounter) GetCode() string {
@@ -7618,7 +7902,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7630,7 +7914,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7643,7 +7927,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{109}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -7677,7 +7961,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7689,7 +7973,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7702,7 +7986,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{110}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -7779,7 +8063,7 @@ type CollectionSummary struct {
 
 func (x *CollectionSummary) Reset() {
 	*x = CollectionSummary{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7791,7 +8075,7 @@ func (x *CollectionSummary) String() string {
 func (*CollectionSummary) ProtoMessage() {}
 
 func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7804,7 +8088,7 @@ func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSummary.ProtoReflect.Descriptor instead.
 func (*CollectionSummary) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{111}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *CollectionSummary) GetState() string {
@@ -7897,7 +8181,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7909,7 +8193,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7922,7 +8206,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{112}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *ShardMap) GetStates() []uint32 {
@@ -7960,7 +8244,7 @@ type ShardDetail struct {
 
 func (x *ShardDetail) Reset() {
 	*x = ShardDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7972,7 +8256,7 @@ func (x *ShardDetail) String() string {
 func (*ShardDetail) ProtoMessage() {}
 
 func (x *ShardDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7985,7 +8269,7 @@ func (x *ShardDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDetail.ProtoReflect.Descriptor instead.
 func (*ShardDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{113}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *ShardDetail) GetStatus() *ShardStatus {
@@ -8034,7 +8318,7 @@ type ShardReplica struct {
 
 func (x *ShardReplica) Reset() {
 	*x = ShardReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8046,7 +8330,7 @@ func (x *ShardReplica) String() string {
 func (*ShardReplica) ProtoMessage() {}
 
 func (x *ShardReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8059,7 +8343,7 @@ func (x *ShardReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
 func (*ShardReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{114}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *ShardReplica) GetNode() string {
@@ -8130,7 +8414,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8142,7 +8426,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8155,7 +8439,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{115}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -8263,7 +8547,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8275,7 +8559,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8288,7 +8572,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{116}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -8639,7 +8923,36 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"collection\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\tR\n" +
 	"expectedId\"\x13\n" +
-	"\x11DropIndexResponse\"\xa3\x02\n" +
+	"\x11DropIndexResponse\"\x8f\x01\n" +
+	"\tTextIndex\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x02 \x03(\tR\n" +
+	"attributes\x12\x1a\n" +
+	"\blanguage\x18\x03 \x01(\tR\blanguage\x12\x1a\n" +
+	"\bprogress\x18\x04 \x01(\x01R\bprogress\x12\x14\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\"\x95\x01\n" +
+	"\x16CreateTextIndexRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x02 \x03(\tR\n" +
+	"attributes\x12\x1a\n" +
+	"\blanguage\x18\x03 \x01(\tR\blanguage\x12\x1f\n" +
+	"\vexpected_id\x18\x04 \x01(\tR\n" +
+	"expectedId\":\n" +
+	"\x18DescribeTextIndexRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\"W\n" +
+	"\x14DropTextIndexRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x1f\n" +
+	"\vexpected_id\x18\x02 \x01(\tR\n" +
+	"expectedId\"\x17\n" +
+	"\x15DropTextIndexResponse\"\xa3\x02\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x127\n" +
@@ -9133,7 +9446,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\tR\bposition\x129\n" +
 	"\fwrite_ticket\x18\x06 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\x12(\n" +
-	"\x10is_fence_missing\x18\a \x01(\bR\x0eisFenceMissing2\xfb\x1b\n" +
+	"\x10is_fence_missing\x18\a \x01(\bR\x0eisFenceMissing2\xeb\x1d\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12F\n" +
 	"\tBeginCall\x12\x1b.veclog.v1.BeginCallRequest\x1a\x1c.veclog.v1.BeginCallResponse\x12X\n" +
@@ -9160,7 +9473,10 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x05Flush\x12\x17.veclog.v1.FlushRequest\x1a\x18.veclog.v1.FlushResponse\x12>\n" +
 	"\vCreateIndex\x12\x1d.veclog.v1.CreateIndexRequest\x1a\x10.veclog.v1.Index\x12B\n" +
 	"\rDescribeIndex\x12\x1f.veclog.v1.DescribeIndexRequest\x1a\x10.veclog.v1.Index\x12F\n" +
-	"\tDropIndex\x12\x1b.veclog.v1.DropIndexRequest\x1a\x1c.veclog.v1.DropIndexResponse\x12I\n" +
+	"\tDropIndex\x12\x1b.veclog.v1.DropIndexRequest\x1a\x1c.veclog.v1.DropIndexResponse\x12J\n" +
+	"\x0fCreateTextIndex\x12!.veclog.v1.CreateTextIndexRequest\x1a\x14.veclog.v1.TextIndex\x12N\n" +
+	"\x11DescribeTextIndex\x12#.veclog.v1.DescribeTextIndexRequest\x1a\x14.veclog.v1.TextIndex\x12R\n" +
+	"\rDropTextIndex\x12\x1f.veclog.v1.DropTextIndexRequest\x1a .veclog.v1.DropTextIndexResponse\x12I\n" +
 	"\n" +
 	"ListShards\x12\x1c.veclog.v1.ListShardsRequest\x1a\x1d.veclog.v1.ListShardsResponse\x12@\n" +
 	"\aExplain\x12\x19.veclog.v1.ExplainRequest\x1a\x1a.veclog.v1.ExplainResponse\x12F\n" +
@@ -9195,7 +9511,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 121)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 126)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*WriteState)(nil),                    // 0: veclog.v1.WriteState
 	(*SetWriteStateRequest)(nil),          // 1: veclog.v1.SetWriteStateRequest
@@ -9254,155 +9570,160 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*DeleteAliasResponse)(nil),           // 54: veclog.v1.DeleteAliasResponse
 	(*DropIndexRequest)(nil),              // 55: veclog.v1.DropIndexRequest
 	(*DropIndexResponse)(nil),             // 56: veclog.v1.DropIndexResponse
-	(*Row)(nil),                           // 57: veclog.v1.Row
-	(*Producer)(nil),                      // 58: veclog.v1.Producer
-	(*GetWriteTicketRequest)(nil),         // 59: veclog.v1.GetWriteTicketRequest
-	(*GetWriteTicketResponse)(nil),        // 60: veclog.v1.GetWriteTicketResponse
-	(*WriteTicket)(nil),                   // 61: veclog.v1.WriteTicket
-	(*CloseProducerRequest)(nil),          // 62: veclog.v1.CloseProducerRequest
-	(*CloseProducerResponse)(nil),         // 63: veclog.v1.CloseProducerResponse
-	(*InsertRequest)(nil),                 // 64: veclog.v1.InsertRequest
-	(*RowUpdate)(nil),                     // 65: veclog.v1.RowUpdate
-	(*UpdateRequest)(nil),                 // 66: veclog.v1.UpdateRequest
-	(*DeleteRequest)(nil),                 // 67: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),                 // 68: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),                 // 69: veclog.v1.WriteResponse
-	(*WriteStreamRequest)(nil),            // 70: veclog.v1.WriteStreamRequest
-	(*StreamedWrite)(nil),                 // 71: veclog.v1.StreamedWrite
-	(*WriteStreamResponse)(nil),           // 72: veclog.v1.WriteStreamResponse
-	(*StreamedResult)(nil),                // 73: veclog.v1.StreamedResult
-	(*SearchRequest)(nil),                 // 74: veclog.v1.SearchRequest
-	(*Hit)(nil),                           // 75: veclog.v1.Hit
-	(*SearchResponse)(nil),                // 76: veclog.v1.SearchResponse
-	(*QueryNodeProfile)(nil),              // 77: veclog.v1.QueryNodeProfile
-	(*BatchSearchRequest)(nil),            // 78: veclog.v1.BatchSearchRequest
-	(*BatchSearchResponse)(nil),           // 79: veclog.v1.BatchSearchResponse
-	(*GetRequest)(nil),                    // 80: veclog.v1.GetRequest
-	(*GetResponse)(nil),                   // 81: veclog.v1.GetResponse
-	(*ScanRequest)(nil),                   // 82: veclog.v1.ScanRequest
-	(*ScanResponse)(nil),                  // 83: veclog.v1.ScanResponse
-	(*ChangesRequest)(nil),                // 84: veclog.v1.ChangesRequest
-	(*Change)(nil),                        // 85: veclog.v1.Change
-	(*ChangesResponse)(nil),               // 86: veclog.v1.ChangesResponse
-	(*CountRequest)(nil),                  // 87: veclog.v1.CountRequest
-	(*CountResponse)(nil),                 // 88: veclog.v1.CountResponse
-	(*Facet)(nil),                         // 89: veclog.v1.Facet
-	(*FacetValue)(nil),                    // 90: veclog.v1.FacetValue
-	(*ExportShardRequest)(nil),            // 91: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),           // 92: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),                  // 93: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),                 // 94: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),             // 95: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                         // 96: veclog.v1.Shard
-	(*ListShardsResponse)(nil),            // 97: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),                // 98: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),               // 99: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                    // 100: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),              // 101: veclog.v1.GetStatusRequest
-	(*StatusSelection)(nil),               // 102: veclog.v1.StatusSelection
-	(*GetStatusResponse)(nil),             // 103: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                       // 104: veclog.v1.Problem
-	(*NodeStatus)(nil),                    // 105: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),               // 106: veclog.v1.GatewayCounters
-	(*CallCounters)(nil),                  // 107: veclog.v1.CallCounters
-	(*ErrorCounter)(nil),                  // 108: veclog.v1.ErrorCounter
-	(*LatencyBucket)(nil),                 // 109: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),              // 110: veclog.v1.CollectionStatus
-	(*CollectionSummary)(nil),             // 111: veclog.v1.CollectionSummary
-	(*ShardMap)(nil),                      // 112: veclog.v1.ShardMap
-	(*ShardDetail)(nil),                   // 113: veclog.v1.ShardDetail
-	(*ShardReplica)(nil),                  // 114: veclog.v1.ShardReplica
-	(*ShardStatus)(nil),                   // 115: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),                   // 116: veclog.v1.ErrorDetail
-	nil,                                   // 117: veclog.v1.ImportRecord.AttributeTypesEntry
-	nil,                                   // 118: veclog.v1.Collection.AttributeTypesEntry
-	nil,                                   // 119: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	nil,                                   // 120: veclog.v1.Index.RecallByKindEntry
-	(*timestamppb.Timestamp)(nil),         // 121: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),           // 122: google.protobuf.Duration
-	(*structpb.Struct)(nil),               // 123: google.protobuf.Struct
-	(*structpb.Value)(nil),                // 124: google.protobuf.Value
+	(*TextIndex)(nil),                     // 57: veclog.v1.TextIndex
+	(*CreateTextIndexRequest)(nil),        // 58: veclog.v1.CreateTextIndexRequest
+	(*DescribeTextIndexRequest)(nil),      // 59: veclog.v1.DescribeTextIndexRequest
+	(*DropTextIndexRequest)(nil),          // 60: veclog.v1.DropTextIndexRequest
+	(*DropTextIndexResponse)(nil),         // 61: veclog.v1.DropTextIndexResponse
+	(*Row)(nil),                           // 62: veclog.v1.Row
+	(*Producer)(nil),                      // 63: veclog.v1.Producer
+	(*GetWriteTicketRequest)(nil),         // 64: veclog.v1.GetWriteTicketRequest
+	(*GetWriteTicketResponse)(nil),        // 65: veclog.v1.GetWriteTicketResponse
+	(*WriteTicket)(nil),                   // 66: veclog.v1.WriteTicket
+	(*CloseProducerRequest)(nil),          // 67: veclog.v1.CloseProducerRequest
+	(*CloseProducerResponse)(nil),         // 68: veclog.v1.CloseProducerResponse
+	(*InsertRequest)(nil),                 // 69: veclog.v1.InsertRequest
+	(*RowUpdate)(nil),                     // 70: veclog.v1.RowUpdate
+	(*UpdateRequest)(nil),                 // 71: veclog.v1.UpdateRequest
+	(*DeleteRequest)(nil),                 // 72: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),                 // 73: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),                 // 74: veclog.v1.WriteResponse
+	(*WriteStreamRequest)(nil),            // 75: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),                 // 76: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),           // 77: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),                // 78: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),                 // 79: veclog.v1.SearchRequest
+	(*Hit)(nil),                           // 80: veclog.v1.Hit
+	(*SearchResponse)(nil),                // 81: veclog.v1.SearchResponse
+	(*QueryNodeProfile)(nil),              // 82: veclog.v1.QueryNodeProfile
+	(*BatchSearchRequest)(nil),            // 83: veclog.v1.BatchSearchRequest
+	(*BatchSearchResponse)(nil),           // 84: veclog.v1.BatchSearchResponse
+	(*GetRequest)(nil),                    // 85: veclog.v1.GetRequest
+	(*GetResponse)(nil),                   // 86: veclog.v1.GetResponse
+	(*ScanRequest)(nil),                   // 87: veclog.v1.ScanRequest
+	(*ScanResponse)(nil),                  // 88: veclog.v1.ScanResponse
+	(*ChangesRequest)(nil),                // 89: veclog.v1.ChangesRequest
+	(*Change)(nil),                        // 90: veclog.v1.Change
+	(*ChangesResponse)(nil),               // 91: veclog.v1.ChangesResponse
+	(*CountRequest)(nil),                  // 92: veclog.v1.CountRequest
+	(*CountResponse)(nil),                 // 93: veclog.v1.CountResponse
+	(*Facet)(nil),                         // 94: veclog.v1.Facet
+	(*FacetValue)(nil),                    // 95: veclog.v1.FacetValue
+	(*ExportShardRequest)(nil),            // 96: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),           // 97: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),                  // 98: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),                 // 99: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),             // 100: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                         // 101: veclog.v1.Shard
+	(*ListShardsResponse)(nil),            // 102: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),                // 103: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),               // 104: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                    // 105: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),              // 106: veclog.v1.GetStatusRequest
+	(*StatusSelection)(nil),               // 107: veclog.v1.StatusSelection
+	(*GetStatusResponse)(nil),             // 108: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                       // 109: veclog.v1.Problem
+	(*NodeStatus)(nil),                    // 110: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),               // 111: veclog.v1.GatewayCounters
+	(*CallCounters)(nil),                  // 112: veclog.v1.CallCounters
+	(*ErrorCounter)(nil),                  // 113: veclog.v1.ErrorCounter
+	(*LatencyBucket)(nil),                 // 114: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),              // 115: veclog.v1.CollectionStatus
+	(*CollectionSummary)(nil),             // 116: veclog.v1.CollectionSummary
+	(*ShardMap)(nil),                      // 117: veclog.v1.ShardMap
+	(*ShardDetail)(nil),                   // 118: veclog.v1.ShardDetail
+	(*ShardReplica)(nil),                  // 119: veclog.v1.ShardReplica
+	(*ShardStatus)(nil),                   // 120: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),                   // 121: veclog.v1.ErrorDetail
+	nil,                                   // 122: veclog.v1.ImportRecord.AttributeTypesEntry
+	nil,                                   // 123: veclog.v1.Collection.AttributeTypesEntry
+	nil,                                   // 124: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	nil,                                   // 125: veclog.v1.Index.RecallByKindEntry
+	(*timestamppb.Timestamp)(nil),         // 126: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),           // 127: google.protobuf.Duration
+	(*structpb.Struct)(nil),               // 128: google.protobuf.Struct
+	(*structpb.Value)(nil),                // 129: google.protobuf.Value
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
 	2,   // 0: veclog.v1.RecordMirrorCheckpointRequest.checkpoint:type_name -> veclog.v1.MirrorCheckpoint
-	121, // 1: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	121, // 2: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	122, // 3: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	122, // 4: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	122, // 5: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	126, // 1: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	126, // 2: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	127, // 3: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	127, // 4: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	127, // 5: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
 	4,   // 6: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
 	6,   // 7: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
 	6,   // 8: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
 	35,  // 9: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	117, // 10: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
+	122, // 10: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
 	30,  // 11: veclog.v1.RecordImportRequest.record:type_name -> veclog.v1.ImportRecord
 	30,  // 12: veclog.v1.RecordImportResponse.records:type_name -> veclog.v1.ImportRecord
-	122, // 13: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	118, // 14: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
+	127, // 13: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	123, // 14: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
 	0,   // 15: veclog.v1.Collection.write_state:type_name -> veclog.v1.WriteState
-	122, // 16: veclog.v1.Collection.tombstone_retention:type_name -> google.protobuf.Duration
-	122, // 17: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	119, // 18: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	122, // 19: veclog.v1.CreateCollectionRequest.tombstone_retention:type_name -> google.protobuf.Duration
-	122, // 20: veclog.v1.SetTombstoneRetentionRequest.retention:type_name -> google.protobuf.Duration
+	127, // 16: veclog.v1.Collection.tombstone_retention:type_name -> google.protobuf.Duration
+	127, // 17: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	124, // 18: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	127, // 19: veclog.v1.CreateCollectionRequest.tombstone_retention:type_name -> google.protobuf.Duration
+	127, // 20: veclog.v1.SetTombstoneRetentionRequest.retention:type_name -> google.protobuf.Duration
 	35,  // 21: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	120, // 22: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
+	125, // 22: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
 	49,  // 23: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	123, // 24: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	123, // 25: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
-	61,  // 26: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
-	57,  // 27: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	58,  // 28: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	61,  // 29: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	123, // 30: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	123, // 31: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
-	65,  // 32: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
-	58,  // 33: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
-	61,  // 34: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	58,  // 35: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	61,  // 36: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	68,  // 37: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	71,  // 38: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	73,  // 39: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	69,  // 40: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	116, // 41: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	123, // 42: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	123, // 43: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	75,  // 44: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	77,  // 45: veclog.v1.SearchResponse.profile:type_name -> veclog.v1.QueryNodeProfile
-	74,  // 46: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
-	76,  // 47: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
-	57,  // 48: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	57,  // 49: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
-	122, // 50: veclog.v1.ChangesRequest.wait:type_name -> google.protobuf.Duration
-	123, // 51: veclog.v1.Change.attributes:type_name -> google.protobuf.Struct
-	123, // 52: veclog.v1.Change.exact_integers:type_name -> google.protobuf.Struct
-	85,  // 53: veclog.v1.ChangesResponse.changes:type_name -> veclog.v1.Change
-	89,  // 54: veclog.v1.CountResponse.facets:type_name -> veclog.v1.Facet
-	90,  // 55: veclog.v1.Facet.values:type_name -> veclog.v1.FacetValue
-	124, // 56: veclog.v1.FacetValue.value:type_name -> google.protobuf.Value
-	57,  // 57: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	96,  // 58: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	115, // 59: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	100, // 60: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	102, // 61: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
-	105, // 62: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	110, // 63: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	104, // 64: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	106, // 65: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	109, // 66: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	109, // 67: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	107, // 68: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
-	108, // 69: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	128, // 24: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	128, // 25: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	66,  // 26: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
+	62,  // 27: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	63,  // 28: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	66,  // 29: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	128, // 30: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	128, // 31: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	70,  // 32: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
+	63,  // 33: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
+	66,  // 34: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	63,  // 35: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	66,  // 36: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	73,  // 37: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	76,  // 38: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	78,  // 39: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	74,  // 40: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	121, // 41: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	128, // 42: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	128, // 43: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	80,  // 44: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	82,  // 45: veclog.v1.SearchResponse.profile:type_name -> veclog.v1.QueryNodeProfile
+	79,  // 46: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
+	81,  // 47: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
+	62,  // 48: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	62,  // 49: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
+	127, // 50: veclog.v1.ChangesRequest.wait:type_name -> google.protobuf.Duration
+	128, // 51: veclog.v1.Change.attributes:type_name -> google.protobuf.Struct
+	128, // 52: veclog.v1.Change.exact_integers:type_name -> google.protobuf.Struct
+	90,  // 53: veclog.v1.ChangesResponse.changes:type_name -> veclog.v1.Change
+	94,  // 54: veclog.v1.CountResponse.facets:type_name -> veclog.v1.Facet
+	95,  // 55: veclog.v1.Facet.values:type_name -> veclog.v1.FacetValue
+	129, // 56: veclog.v1.FacetValue.value:type_name -> google.protobuf.Value
+	62,  // 57: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	101, // 58: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	120, // 59: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	105, // 60: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	107, // 61: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	110, // 62: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	115, // 63: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	109, // 64: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	111, // 65: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	114, // 66: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	114, // 67: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	112, // 68: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	113, // 69: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
 	35,  // 70: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	115, // 71: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	111, // 72: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	120, // 71: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	116, // 72: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
 	45,  // 73: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
-	112, // 74: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
-	113, // 75: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
-	115, // 76: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
-	114, // 77: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
-	61,  // 78: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
+	117, // 74: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	118, // 75: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	120, // 76: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	119, // 77: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	66,  // 78: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
 	46,  // 79: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
 	36,  // 80: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
 	43,  // 81: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
@@ -9413,91 +9734,97 @@ var file_api_veclogv1_veclog_proto_depIdxs = []int32{
 	50,  // 86: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
 	51,  // 87: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
 	53,  // 88: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	64,  // 89: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	66,  // 90: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	67,  // 91: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	70,  // 92: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	59,  // 93: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
-	62,  // 94: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	74,  // 95: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	78,  // 96: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
-	80,  // 97: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	82,  // 98: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	87,  // 99: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	84,  // 100: veclog.v1.Veclog.Changes:input_type -> veclog.v1.ChangesRequest
-	91,  // 101: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	93,  // 102: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	69,  // 89: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	71,  // 90: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	72,  // 91: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	75,  // 92: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	64,  // 93: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
+	67,  // 94: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	79,  // 95: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	83,  // 96: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
+	85,  // 97: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	87,  // 98: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	92,  // 99: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	89,  // 100: veclog.v1.Veclog.Changes:input_type -> veclog.v1.ChangesRequest
+	96,  // 101: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	98,  // 102: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
 	47,  // 103: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
 	48,  // 104: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
 	55,  // 105: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	95,  // 106: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	98,  // 107: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	101, // 108: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	33,  // 109: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	5,   // 110: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	7,   // 111: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	9,   // 112: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	11,  // 113: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	13,  // 114: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	14,  // 115: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	16,  // 116: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	18,  // 117: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
-	20,  // 118: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	22,  // 119: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	24,  // 120: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	26,  // 121: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	28,  // 122: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	31,  // 123: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
-	1,   // 124: veclog.v1.Veclog.SetWriteState:input_type -> veclog.v1.SetWriteStateRequest
-	3,   // 125: veclog.v1.Veclog.RecordMirrorCheckpoint:input_type -> veclog.v1.RecordMirrorCheckpointRequest
-	35,  // 126: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	44,  // 127: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
-	39,  // 128: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	35,  // 129: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	42,  // 130: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	35,  // 131: veclog.v1.Veclog.SetTombstoneRetention:output_type -> veclog.v1.Collection
-	49,  // 132: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	52,  // 133: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	54,  // 134: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	69,  // 135: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	69,  // 136: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	69,  // 137: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	72,  // 138: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	60,  // 139: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
-	63,  // 140: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	76,  // 141: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	79,  // 142: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
-	81,  // 143: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	83,  // 144: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	88,  // 145: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	86,  // 146: veclog.v1.Veclog.Changes:output_type -> veclog.v1.ChangesResponse
-	92,  // 147: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	94,  // 148: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	45,  // 149: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	45,  // 150: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	56,  // 151: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	97,  // 152: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	99,  // 153: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	103, // 154: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	34,  // 155: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	4,   // 156: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	8,   // 157: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	10,  // 158: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	12,  // 159: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	15,  // 160: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	15,  // 161: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	17,  // 162: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	19,  // 163: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
-	21,  // 164: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	23,  // 165: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	25,  // 166: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	27,  // 167: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	29,  // 168: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	32,  // 169: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
-	0,   // 170: veclog.v1.Veclog.SetWriteState:output_type -> veclog.v1.WriteState
-	2,   // 171: veclog.v1.Veclog.RecordMirrorCheckpoint:output_type -> veclog.v1.MirrorCheckpoint
-	126, // [126:172] is the sub-list for method output_type
-	80,  // [80:126] is the sub-list for method input_type
+	58,  // 106: veclog.v1.Veclog.CreateTextIndex:input_type -> veclog.v1.CreateTextIndexRequest
+	59,  // 107: veclog.v1.Veclog.DescribeTextIndex:input_type -> veclog.v1.DescribeTextIndexRequest
+	60,  // 108: veclog.v1.Veclog.DropTextIndex:input_type -> veclog.v1.DropTextIndexRequest
+	100, // 109: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	103, // 110: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	106, // 111: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	33,  // 112: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	5,   // 113: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	7,   // 114: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	9,   // 115: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	11,  // 116: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	13,  // 117: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	14,  // 118: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	16,  // 119: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	18,  // 120: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
+	20,  // 121: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	22,  // 122: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	24,  // 123: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	26,  // 124: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	28,  // 125: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	31,  // 126: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
+	1,   // 127: veclog.v1.Veclog.SetWriteState:input_type -> veclog.v1.SetWriteStateRequest
+	3,   // 128: veclog.v1.Veclog.RecordMirrorCheckpoint:input_type -> veclog.v1.RecordMirrorCheckpointRequest
+	35,  // 129: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	44,  // 130: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
+	39,  // 131: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	35,  // 132: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	42,  // 133: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	35,  // 134: veclog.v1.Veclog.SetTombstoneRetention:output_type -> veclog.v1.Collection
+	49,  // 135: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	52,  // 136: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	54,  // 137: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	74,  // 138: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	74,  // 139: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	74,  // 140: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	77,  // 141: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	65,  // 142: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
+	68,  // 143: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	81,  // 144: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	84,  // 145: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
+	86,  // 146: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	88,  // 147: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	93,  // 148: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	91,  // 149: veclog.v1.Veclog.Changes:output_type -> veclog.v1.ChangesResponse
+	97,  // 150: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	99,  // 151: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	45,  // 152: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	45,  // 153: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	56,  // 154: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	57,  // 155: veclog.v1.Veclog.CreateTextIndex:output_type -> veclog.v1.TextIndex
+	57,  // 156: veclog.v1.Veclog.DescribeTextIndex:output_type -> veclog.v1.TextIndex
+	61,  // 157: veclog.v1.Veclog.DropTextIndex:output_type -> veclog.v1.DropTextIndexResponse
+	102, // 158: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	104, // 159: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	108, // 160: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	34,  // 161: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	4,   // 162: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	8,   // 163: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	10,  // 164: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	12,  // 165: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	15,  // 166: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	15,  // 167: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	17,  // 168: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	19,  // 169: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
+	21,  // 170: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	23,  // 171: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	25,  // 172: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	27,  // 173: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	29,  // 174: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	32,  // 175: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
+	0,   // 176: veclog.v1.Veclog.SetWriteState:output_type -> veclog.v1.WriteState
+	2,   // 177: veclog.v1.Veclog.RecordMirrorCheckpoint:output_type -> veclog.v1.MirrorCheckpoint
+	129, // [129:178] is the sub-list for method output_type
+	80,  // [80:129] is the sub-list for method input_type
 	80,  // [80:80] is the sub-list for extension type_name
 	80,  // [80:80] is the sub-list for extension extendee
 	0,   // [0:80] is the sub-list for field type_name
@@ -9511,22 +9838,22 @@ func file_api_veclogv1_veclog_proto_init() {
 	file_api_veclogv1_veclog_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[36].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[47].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[57].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[74].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[75].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[82].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[84].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[62].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[70].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[79].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[80].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[87].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[102].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[114].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[89].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[92].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[107].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[119].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   121,
+			NumMessages:   126,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

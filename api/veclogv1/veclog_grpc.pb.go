@@ -45,6 +45,9 @@ const (
 	Veclog_CreateIndex_FullMethodName            = "/veclog.v1.Veclog/CreateIndex"
 	Veclog_DescribeIndex_FullMethodName          = "/veclog.v1.Veclog/DescribeIndex"
 	Veclog_DropIndex_FullMethodName              = "/veclog.v1.Veclog/DropIndex"
+	Veclog_CreateTextIndex_FullMethodName        = "/veclog.v1.Veclog/CreateTextIndex"
+	Veclog_DescribeTextIndex_FullMethodName      = "/veclog.v1.Veclog/DescribeTextIndex"
+	Veclog_DropTextIndex_FullMethodName          = "/veclog.v1.Veclog/DropTextIndex"
 	Veclog_ListShards_FullMethodName             = "/veclog.v1.Veclog/ListShards"
 	Veclog_Explain_FullMethodName                = "/veclog.v1.Veclog/Explain"
 	Veclog_GetStatus_FullMethodName              = "/veclog.v1.Veclog/GetStatus"
@@ -131,6 +134,12 @@ type VeclogClient interface {
 	DescribeIndex(ctx context.Context, in *DescribeIndexRequest, opts ...grpc.CallOption) (*Index, error)
 	// Removes a collection's index, which makes its searches exact. Dropping a missing index succeeds.
 	DropIndex(ctx context.Context, in *DropIndexRequest, opts ...grpc.CallOption) (*DropIndexResponse, error)
+	// Adds a text index to a collection and returns at once. It fails with ALREADY_EXISTS if the collection has one with other settings.
+	CreateTextIndex(ctx context.Context, in *CreateTextIndexRequest, opts ...grpc.CallOption) (*TextIndex, error)
+	// Returns the state of a collection's text index, or NOT_FOUND if it has none.
+	DescribeTextIndex(ctx context.Context, in *DescribeTextIndexRequest, opts ...grpc.CallOption) (*TextIndex, error)
+	// Removes a collection's text index. Dropping a missing one succeeds.
+	DropTextIndex(ctx context.Context, in *DropTextIndexRequest, opts ...grpc.CallOption) (*DropTextIndexResponse, error)
 	// Returns the placement and progress of every shard.
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
 	// Returns a key's shard, and what each query replica holds for the key.
@@ -446,6 +455,36 @@ func (c *veclogClient) DropIndex(ctx context.Context, in *DropIndexRequest, opts
 	return out, nil
 }
 
+func (c *veclogClient) CreateTextIndex(ctx context.Context, in *CreateTextIndexRequest, opts ...grpc.CallOption) (*TextIndex, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TextIndex)
+	err := c.cc.Invoke(ctx, Veclog_CreateTextIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) DescribeTextIndex(ctx context.Context, in *DescribeTextIndexRequest, opts ...grpc.CallOption) (*TextIndex, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TextIndex)
+	err := c.cc.Invoke(ctx, Veclog_DescribeTextIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) DropTextIndex(ctx context.Context, in *DropTextIndexRequest, opts ...grpc.CallOption) (*DropTextIndexResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DropTextIndexResponse)
+	err := c.cc.Invoke(ctx, Veclog_DropTextIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *veclogClient) ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListShardsResponse)
@@ -713,6 +752,12 @@ type VeclogServer interface {
 	DescribeIndex(context.Context, *DescribeIndexRequest) (*Index, error)
 	// Removes a collection's index, which makes its searches exact. Dropping a missing index succeeds.
 	DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error)
+	// Adds a text index to a collection and returns at once. It fails with ALREADY_EXISTS if the collection has one with other settings.
+	CreateTextIndex(context.Context, *CreateTextIndexRequest) (*TextIndex, error)
+	// Returns the state of a collection's text index, or NOT_FOUND if it has none.
+	DescribeTextIndex(context.Context, *DescribeTextIndexRequest) (*TextIndex, error)
+	// Removes a collection's text index. Dropping a missing one succeeds.
+	DropTextIndex(context.Context, *DropTextIndexRequest) (*DropTextIndexResponse, error)
 	// Returns the placement and progress of every shard.
 	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
 	// Returns a key's shard, and what each query replica holds for the key.
@@ -833,6 +878,15 @@ func (UnimplementedVeclogServer) DescribeIndex(context.Context, *DescribeIndexRe
 }
 func (UnimplementedVeclogServer) DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropIndex not implemented")
+}
+func (UnimplementedVeclogServer) CreateTextIndex(context.Context, *CreateTextIndexRequest) (*TextIndex, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateTextIndex not implemented")
+}
+func (UnimplementedVeclogServer) DescribeTextIndex(context.Context, *DescribeTextIndexRequest) (*TextIndex, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeTextIndex not implemented")
+}
+func (UnimplementedVeclogServer) DropTextIndex(context.Context, *DropTextIndexRequest) (*DropTextIndexResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DropTextIndex not implemented")
 }
 func (UnimplementedVeclogServer) ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListShards not implemented")
@@ -1365,6 +1419,60 @@ func _Veclog_DropIndex_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_CreateTextIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateTextIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).CreateTextIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_CreateTextIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).CreateTextIndex(ctx, req.(*CreateTextIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_DescribeTextIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DescribeTextIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).DescribeTextIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_DescribeTextIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).DescribeTextIndex(ctx, req.(*DescribeTextIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_DropTextIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DropTextIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).DropTextIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_DropTextIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).DropTextIndex(ctx, req.(*DropTextIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Veclog_ListShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListShardsRequest)
 	if err := dec(in); err != nil {
@@ -1816,6 +1924,18 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DropIndex",
 			Handler:    _Veclog_DropIndex_Handler,
+		},
+		{
+			MethodName: "CreateTextIndex",
+			Handler:    _Veclog_CreateTextIndex_Handler,
+		},
+		{
+			MethodName: "DescribeTextIndex",
+			Handler:    _Veclog_DescribeTextIndex_Handler,
+		},
+		{
+			MethodName: "DropTextIndex",
+			Handler:    _Veclog_DropTextIndex_Handler,
 		},
 		{
 			MethodName: "ListShards",

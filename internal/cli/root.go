@@ -57,6 +57,7 @@ func newRootCommand() *cobra.Command {
 		newCollectionCommand(),
 		newAliasCommand(),
 		newIndexCommand(),
+		newTextIndexCommand(),
 		newInsertCommand(),
 		newSearchCommand(),
 		newBatchSearchCommand(),

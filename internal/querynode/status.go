@@ -73,14 +73,22 @@ func (n *queryNode) waitForShards(ctx context.Context, condition func(*servedSha
 // GetStatus implements querypb.QueryServer.
 func (n *queryNode) GetStatus(_ context.Context, request *querypb.GetStatusRequest) (*querypb.GetStatusResponse, error) {
 	response := &querypb.GetStatusResponse{KernelName: vector.GetKernelName(), TermIndexErrors: map[uint64]string{}}
-	for loader := range n.getAssignment().iterateLoaders() {
+	held := n.getAssignment()
+	for loader := range held.iterateLoaders() {
 		if request.CollectionId == 0 || request.CollectionId == loader.schema.Id {
 			shardStatus := n.newShardStatus(loader.shard)
-			loader.shard.accessReplica(func(r *replica.Replica) { setReplicaStatus(shardStatus, r) })
+			isLoaded := false
+			loader.shard.accessReplica(func(r *replica.Replica) {
+				setReplicaStatus(shardStatus, r)
+				isLoaded = true
+			})
+			if isLoaded {
+				shardStatus.TextIndexId = held[loader.schema.Id].indexes.terms.GetBuiltTextIndexID(shardStatus.Shard, shardStatus.Applied)
+			}
 			response.Shards = append(response.Shards, shardStatus)
 		}
 	}
-	for collectionID, collection := range n.getAssignment() {
+	for collectionID, collection := range held {
 		if request.CollectionId == 0 || request.CollectionId == collectionID {
 			if err := collection.indexes.terms.GetError(); err != nil {
 				response.TermIndexErrors[collectionID] = strings.ToValidUTF8(err.Error(), "?")

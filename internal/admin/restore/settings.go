@@ -15,7 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
-// readSettings adds the index, the schedule and the tombstone retention that a cluster's store records for each collection. No row
+// readSettings adds the indexes, the schedule and the tombstone retention that a cluster's store records for each collection. No row
 // depends on them, so a lost document is only a warning.
 func (s *sourceInspector) readSettings(ctx context.Context) error {
 	for _, collection := range s.collections {
@@ -30,6 +30,14 @@ func (s *sourceInspector) readSettings(ctx context.Context) error {
 			index.Codebook = collection.findCodebook(ctx, s.config.Source)
 		}
 		collection.settings.Index = index
+		collection.settings.TextIndex, err = shardcopy.RetryWithResult(ctx, func() (*metapb.TextIndex, error) {
+			return bucket.ReadTextIndexSetting(ctx, s.config.Source, collection.schema.ID)
+		})
+		if bucket.IsMissingOrCorrupt(err) {
+			s.addWarning("Collection %q may lack its text index; add it with `veclog text-index create`: %v", collection.schema.Name, err)
+		} else if err != nil {
+			return err
+		}
 		collection.settings.Schedule, err = shardcopy.RetryWithResult(ctx, func() (*metapb.SnapshotSchedule, error) {
 			return bucket.ReadScheduleSetting(ctx, s.config.Source, collection.schema.ID)
 		})

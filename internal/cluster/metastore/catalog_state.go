@@ -47,6 +47,8 @@ type CatalogState struct {
 	PlacementRevisions map[uint64]int64
 	// Indexes holds the approximate index of each collection that has one.
 	Indexes map[uint64]*metapb.Index
+	// TextIndexes holds the text index of each collection that has one.
+	TextIndexes map[uint64]*metapb.TextIndex
 	// ChangedTombstoneRetentions overrides the values in Collections. GetTombstoneRetention combines both.
 	ChangedTombstoneRetentions map[uint64]time.Duration
 	// WriteStates lacks a collection that has always been writable.
@@ -139,6 +141,7 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		PlacementRevisions:  map[uint64]int64{},
 		Indexes:             map[uint64]*metapb.Index{},
 		WriteStates:         map[uint64]*metapb.WriteState{},
+		TextIndexes:         map[uint64]*metapb.TextIndex{},
 		Fenced:              map[uint64]bool{},
 		Replacing:           map[uint64]bool{},
 		Dropped:             map[uint64]bool{},
@@ -230,6 +233,10 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 		}
 		index := &metapb.Index{}
 		return func(s *CatalogState) { s.Indexes[id] = index }, index.UnmarshalVT(value)
+	case textIndexPrefix:
+		id, err := parseCollectionID(name)
+		index := &metapb.TextIndex{}
+		return func(s *CatalogState) { s.TextIndexes[id] = index }, errors.Join(err, index.UnmarshalVT(value))
 	case recoveryFencePrefix:
 		id, err := parseCollectionID(name)
 		return func(s *CatalogState) { s.Fenced[id] = true }, err

@@ -20,6 +20,7 @@ const (
 	aliasPrefix         = catalogPrefix + "aliases/"
 	placementPrefix     = catalogPrefix + "placements/"
 	indexPrefix         = catalogPrefix + "indexes/"
+	textIndexPrefix     = catalogPrefix + "text-indexes/"
 	recoveryFencePrefix = catalogPrefix + "frozen/"
 	tombstonePrefix     = catalogPrefix + "dropped/"
 	snapshotPrefix      = catalogPrefix + "snapshots/"

@@ -65,6 +65,7 @@ func (r SnapshotStore) PublishReplacement(ctx context.Context, settings *metapb.
 			return errors.New("the replaced collection or its fence has changed since it was found empty")
 		}
 		merged, replaced := settings.CloneVT(), next.readState.getSettings(fence.CollectionId)
+		merged.TextIndex = cmp.Or(merged.TextIndex, replaced.TextIndex)
 		if merged.Schedule = cmp.Or(merged.Schedule, replaced.Schedule); merged.Index == nil {
 			merged.Index = newUntrainedIndex(replaced.Index)
 		}

@@ -140,6 +140,9 @@ func (c *change) putCollection(settings *metapb.CollectionSettings) {
 	if settings.Index != nil {
 		c.putMessage(formatCollectionKey(indexPrefix, schema.Id), settings.Index)
 	}
+	if settings.TextIndex != nil {
+		c.putTextIndex(schema.Id, settings.TextIndex)
+	}
 	if settings.Schedule != nil {
 		c.putMessage(formatCollectionKey(schedulePrefix, schema.Id), settings.Schedule)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -127,7 +128,26 @@ func (a *administrator) inspectIndex(ctx context.Context, state *metastore.Catal
 }
 
 // readIndexStatuses returns one status for each serving query node that answers.
-func (a *administrator) readIndexStatuses(ctx context.Context, collectionID uint64, placement *metapb.Placement) []*querypb.IndexStatus {
+func (a *administrator) readIndexStatuses(ctx context.Context, collectionID uint64, placement *metapb.Placement) (statuses []*querypb.IndexStatus) {
+	responses := readQueryStatuses(ctx, a.Cluster, collectionID, placement)
+	for _, nodeName := range slices.Sorted(maps.Keys(responses)) {
+		if reported := status.FindIndexStatus(responses[nodeName], collectionID); reported != nil {
+			statuses = append(statuses, reported)
+		}
+	}
+	return statuses
+}
+
+// readIndexStatus returns nil if the node does not answer.
+func (a *administrator) readIndexStatus(ctx context.Context, collectionID uint64, nodeName string) *querypb.IndexStatus {
+	if response := readQueryStatus(ctx, a.Cluster, collectionID, nodeName); response != nil {
+		return status.FindIndexStatus(response, collectionID)
+	}
+	return nil
+}
+
+// readQueryStatuses returns, by node name, the responses of the serving query nodes that answer in time.
+func readQueryStatuses(ctx context.Context, cluster *backend.Cluster, collectionID uint64, placement *metapb.Placement) map[string]*querypb.GetStatusResponse {
 	ctx, cancel := context.WithTimeout(ctx, indexStatusTimeout)
 	defer cancel()
 	var nodeNames []string
@@ -135,25 +155,28 @@ func (a *administrator) readIndexStatuses(ctx context.Context, collectionID uint
 		nodeNames = append(nodeNames, shardPlacement.QueryNodes...)
 	}
 	slices.Sort(nodeNames)
-	nodeNames = slices.Compact(nodeNames)
-	statuses := make([]*querypb.IndexStatus, len(nodeNames))
+	responses := map[string]*querypb.GetStatusResponse{}
+	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for nodeIndex, nodeName := range nodeNames {
-		calls.Go(func() { statuses[nodeIndex] = a.readIndexStatus(ctx, collectionID, nodeName) })
+	for _, nodeName := range slices.Compact(nodeNames) {
+		calls.Go(func() {
+			if response := readQueryStatus(ctx, cluster, collectionID, nodeName); response != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				responses[nodeName] = response
+			}
+		})
 	}
 	calls.Wait()
-	return slices.DeleteFunc(statuses, func(reported *querypb.IndexStatus) bool { return reported == nil })
+	return responses
 }
 
-// readIndexStatus returns nil if the node does not answer.
-func (a *administrator) readIndexStatus(ctx context.Context, collectionID uint64, nodeName string) *querypb.IndexStatus {
-	connection, err := a.Connect(nodeName)
+// readQueryStatus returns nil if the node does not answer.
+func readQueryStatus(ctx context.Context, cluster *backend.Cluster, collectionID uint64, nodeName string) *querypb.GetStatusResponse {
+	connection, err := cluster.Connect(nodeName)
 	if err != nil {
 		return nil
 	}
-	response, err := querypb.NewQueryClient(connection).GetStatus(ctx, &querypb.GetStatusRequest{CollectionId: collectionID})
-	if err != nil {
-		return nil
-	}
-	return status.FindIndexStatus(response, collectionID)
+	response, _ := querypb.NewQueryClient(connection).GetStatus(ctx, &querypb.GetStatusRequest{CollectionId: collectionID})
+	return response
 }

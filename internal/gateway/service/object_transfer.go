@@ -272,6 +272,11 @@ func decodeSettings(encoded []byte) (*metapb.CollectionSettings, error) {
 	if index := settings.Index; index != nil && !(index.TargetRecall > 0 && index.TargetRecall <= 1) {
 		return nil, apierror.NewInvalid("settings: target_recall is %v, expected above 0 and at most 1", index.TargetRecall)
 	}
+	if index := settings.TextIndex; index != nil {
+		if err := validateTextIndex(index.Attributes, index.Language, nil); err != nil {
+			return nil, err
+		}
+	}
 	if settings.Schedule == nil {
 		return settings, nil
 	}

@@ -71,6 +71,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"ListAliases":        newMethod(security.Read, control, admin.listAliases),
 		"DescribeCollection": newMethod(security.Read, control, admin.describeCollection),
 		"DescribeIndex":      newMethod(security.Read, control, admin.describeIndex),
+		"DescribeTextIndex":  newMethod(security.Read, control, admin.describeTextIndex),
 		"ListShards":         newMethod(security.Read, control, admin.listShards),
 		"Explain":            newMethod(security.Read, control, inspector.ExplainKey),
 		"GetStatus":          skipConfirmation(newMethod(security.Read, control, inspector.GetStatus)),
@@ -82,6 +83,8 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"DeleteAlias":      admin.acceptCallID(newMethod(security.Admin, control, admin.deleteAlias)),
 		"CreateIndex":      admin.acceptCallID(newMethod(security.Admin, control, admin.createIndex)),
 		"DropIndex":        admin.acceptCallID(newMethod(security.Admin, control, admin.dropIndex)),
+		"CreateTextIndex":  admin.acceptCallID(newMethod(security.Admin, control, admin.createTextIndex)),
+		"DropTextIndex":    admin.acceptCallID(newMethod(security.Admin, control, admin.dropTextIndex)),
 		"DrainNode":        skipConfirmation(admin.acceptCallID(newMethod(security.Admin, control, admin.drainNode))),
 
 		"SetTombstoneRetention": admin.acceptCallID(newMethod(security.Admin, control, admin.setTombstoneRetention)),

@@ -20,6 +20,7 @@ const (
 	indexSettingDirectory     = "index-settings/"
 	scheduleSettingDirectory  = "schedule-settings/"
 	tombstoneSettingDirectory = "tombstone-settings/"
+	textSettingDirectory      = "text-settings/"
 	// aliasesPrefix is at the root, because aliases belong to the cluster.
 	aliasesPrefix = "aliases/"
 	// aliasesCopyPrefix sorts after checkpointsPrefix, so a copy in key order has aliases that are as recent as its records.
@@ -30,11 +31,13 @@ const (
 type settingValue struct {
 	TargetRecall float64 `json:"target_recall,omitempty"`
 	// Index is the whole metapb.Index in base64. Releases before feature version 3 wrote none.
-	Index                   string  `json:"index,omitempty"`
-	IntervalMillis          int64   `json:"interval_ms,omitempty"`
-	RetentionMillis         int64   `json:"retention_ms,omitempty"`
-	Aliases                 Aliases `json:"aliases,omitzero"`
-	TombstoneRetentionNanos int64   `json:"tombstone_retention_ns,omitempty"`
+	Index                   string   `json:"index,omitempty"`
+	IntervalMillis          int64    `json:"interval_ms,omitempty"`
+	RetentionMillis         int64    `json:"retention_ms,omitempty"`
+	TextAttributes          []string `json:"text_attributes,omitempty"`
+	TextLanguage            string   `json:"text_language,omitempty"`
+	Aliases                 Aliases  `json:"aliases,omitzero"`
+	TombstoneRetentionNanos int64    `json:"tombstone_retention_ns,omitempty"`
 }
 
 // settingDocument records a setting as of one metadata revision.
@@ -149,6 +152,27 @@ func ReadTombstoneSetting(ctx context.Context, store objectstore.Store, schema *
 func WriteTombstoneSetting(ctx context.Context, store objectstore.Store, collectionID uint64, retention time.Duration, revision int64) error {
 	value := settingValue{TombstoneRetentionNanos: int64(retention)}
 	return writeSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+tombstoneSettingDirectory, value, revision)
+}
+
+// ReadTextIndexSetting returns the attributes and the language of a collection's text index, or nil if the bucket records none.
+func ReadTextIndexSetting(ctx context.Context, store objectstore.Store, collectionID uint64) (*metapb.TextIndex, error) {
+	_, value, err := readSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+textSettingDirectory)
+	if err != nil || len(value.TextAttributes) == 0 {
+		return nil, err
+	}
+	return &metapb.TextIndex{Attributes: value.TextAttributes, Language: value.TextLanguage}, nil
+}
+
+// WriteTextIndexSetting records the text index, which may be nil, that a collection had at revision. It writes nothing for a
+// collection that has never had one.
+func WriteTextIndexSetting(ctx context.Context, store objectstore.Store, collectionID uint64, index *metapb.TextIndex, revision int64) error {
+	prefix := manifest.GetCollectionPrefix(collectionID) + textSettingDirectory
+	if index == nil {
+		if keys, err := store.List(ctx, prefix); err != nil || len(keys) == 0 {
+			return err
+		}
+	}
+	return writeSetting(ctx, store, prefix, settingValue{TextAttributes: index.GetAttributes(), TextLanguage: index.GetLanguage()}, revision)
 }
 
 // Aliases holds the collection name of each alias. It is nil if a store does not record them.

@@ -570,6 +570,50 @@ class DropIndexResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class TextIndex(_message.Message):
+    __slots__ = ("state", "attributes", "language", "progress", "error")
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    LANGUAGE_FIELD_NUMBER: _ClassVar[int]
+    PROGRESS_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    state: str
+    attributes: _containers.RepeatedScalarFieldContainer[str]
+    language: str
+    progress: float
+    error: str
+    def __init__(self, state: _Optional[str] = ..., attributes: _Optional[_Iterable[str]] = ..., language: _Optional[str] = ..., progress: _Optional[float] = ..., error: _Optional[str] = ...) -> None: ...
+
+class CreateTextIndexRequest(_message.Message):
+    __slots__ = ("collection", "attributes", "language", "expected_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    LANGUAGE_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    attributes: _containers.RepeatedScalarFieldContainer[str]
+    language: str
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., attributes: _Optional[_Iterable[str]] = ..., language: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
+
+class DescribeTextIndexRequest(_message.Message):
+    __slots__ = ("collection",)
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    def __init__(self, collection: _Optional[str] = ...) -> None: ...
+
+class DropTextIndexRequest(_message.Message):
+    __slots__ = ("collection", "expected_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
+
+class DropTextIndexResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
 class Row(_message.Message):
     __slots__ = ("key", "vector", "attributes", "exact_integers", "float16_vector", "bfloat16_vector", "version")
     KEY_FIELD_NUMBER: _ClassVar[int]

@@ -77,6 +77,7 @@ type CollectionSettings struct {
 	Schema        *Collection            `protobuf:"bytes,1,opt,name=schema,proto3" json:"schema,omitempty"`
 	Index         *Index                 `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
 	Schedule      *SnapshotSchedule      `protobuf:"bytes,3,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	TextIndex     *TextIndex             `protobuf:"bytes,10,opt,name=text_index,json=textIndex,proto3" json:"text_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +129,13 @@ func (x *CollectionSettings) GetIndex() *Index {
 func (x *CollectionSettings) GetSchedule() *SnapshotSchedule {
 	if x != nil {
 		return x.Schedule
+	}
+	return nil
+}
+
+func (x *CollectionSettings) GetTextIndex() *TextIndex {
+	if x != nil {
+		return x.TextIndex
 	}
 	return nil
 }
@@ -534,11 +542,14 @@ var File_internal_cluster_rpc_metapb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"*internal/cluster/rpc/metapb/recovery.proto\x12\vveclog.meta\x1a'internal/cluster/rpc/metapb/index.proto\x1a&internal/cluster/rpc/metapb/meta.proto\"\xaa\x01\n" +
+	"*internal/cluster/rpc/metapb/recovery.proto\x12\vveclog.meta\x1a'internal/cluster/rpc/metapb/index.proto\x1a&internal/cluster/rpc/metapb/meta.proto\"\xe1\x01\n" +
 	"\x12CollectionSettings\x12/\n" +
 	"\x06schema\x18\x01 \x01(\v2\x17.veclog.meta.CollectionR\x06schema\x12(\n" +
 	"\x05index\x18\x02 \x01(\v2\x12.veclog.meta.IndexR\x05index\x129\n" +
-	"\bschedule\x18\x03 \x01(\v2\x1d.veclog.meta.SnapshotScheduleR\bschedule\"V\n" +
+	"\bschedule\x18\x03 \x01(\v2\x1d.veclog.meta.SnapshotScheduleR\bschedule\x125\n" +
+	"\n" +
+	"text_index\x18\n" +
+	" \x01(\v2\x16.veclog.meta.TextIndexR\ttextIndex\"V\n" +
 	"\x10SnapshotSchedule\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
 	"intervalMs\x12!\n" +
@@ -604,22 +615,24 @@ var file_internal_cluster_rpc_metapb_recovery_proto_goTypes = []any{
 	(*ExpiryTimer)(nil),        // 6: veclog.meta.ExpiryTimer
 	(*Collection)(nil),         // 7: veclog.meta.Collection
 	(*Index)(nil),              // 8: veclog.meta.Index
+	(*TextIndex)(nil),          // 9: veclog.meta.TextIndex
 }
 var file_internal_cluster_rpc_metapb_recovery_proto_depIdxs = []int32{
-	7, // 0: veclog.meta.CollectionSettings.schema:type_name -> veclog.meta.Collection
-	8, // 1: veclog.meta.CollectionSettings.index:type_name -> veclog.meta.Index
-	2, // 2: veclog.meta.CollectionSettings.schedule:type_name -> veclog.meta.SnapshotSchedule
-	0, // 3: veclog.meta.CollectionSnapshot.kind:type_name -> veclog.meta.SnapshotKind
-	1, // 4: veclog.meta.CollectionSnapshot.settings:type_name -> veclog.meta.CollectionSettings
-	6, // 5: veclog.meta.CollectionSnapshot.expiry_timer:type_name -> veclog.meta.ExpiryTimer
-	1, // 6: veclog.meta.Restore.settings:type_name -> veclog.meta.CollectionSettings
-	6, // 7: veclog.meta.Restore.expiry_timer:type_name -> veclog.meta.ExpiryTimer
-	5, // 8: veclog.meta.Restore.fence:type_name -> veclog.meta.ReplacementFence
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	7,  // 0: veclog.meta.CollectionSettings.schema:type_name -> veclog.meta.Collection
+	8,  // 1: veclog.meta.CollectionSettings.index:type_name -> veclog.meta.Index
+	2,  // 2: veclog.meta.CollectionSettings.schedule:type_name -> veclog.meta.SnapshotSchedule
+	9,  // 3: veclog.meta.CollectionSettings.text_index:type_name -> veclog.meta.TextIndex
+	0,  // 4: veclog.meta.CollectionSnapshot.kind:type_name -> veclog.meta.SnapshotKind
+	1,  // 5: veclog.meta.CollectionSnapshot.settings:type_name -> veclog.meta.CollectionSettings
+	6,  // 6: veclog.meta.CollectionSnapshot.expiry_timer:type_name -> veclog.meta.ExpiryTimer
+	1,  // 7: veclog.meta.Restore.settings:type_name -> veclog.meta.CollectionSettings
+	6,  // 8: veclog.meta.Restore.expiry_timer:type_name -> veclog.meta.ExpiryTimer
+	5,  // 9: veclog.meta.Restore.fence:type_name -> veclog.meta.ReplacementFence
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_recovery_proto_init() }
