@@ -54,6 +54,7 @@ type Config struct {
 	UnaryWrites                         bool
 	RequestTimeout                      time.Duration
 	RetryWrites, SendsRequestIDs        bool
+	SendsVersions                       bool
 
 	TrialCount                     int
 	LatencyLimit                   time.Duration
@@ -163,6 +164,7 @@ func (c *Config) registerLoadFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&c.PreloadRowCount, "preload-rows", c.PreloadRowCount, "rows inserted and flushed before the measurement")
 	flags.BoolVar(&c.RetryWrites, "retry-writes", c.RetryWrites, "retry writes that are refused or time out")
 	flags.BoolVar(&c.SendsRequestIDs, "request-ids", c.SendsRequestIDs, "give every write its own request_id instead of a producer sequence")
+	flags.BoolVar(&c.SendsVersions, "versions", c.SendsVersions, "give every inserted or deleted row a version, and the collection a tombstone_retention")
 	flags.Int64Var(&c.StartUnixTime, "start-at", 0, "Unix time in seconds at which the first measurement starts")
 	c.registerPartFlags(flags, "generators that share --collection and start each measurement together")
 }

@@ -73,7 +73,7 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 		// The collection may have an index already, or get one from another client.
 		t.session.PermitApproximateResults()
 	}
-	t.session.SendsRequestIDs = config.SendsRequestIDs
+	t.session.SendsRequestIDs, t.session.SendsVersions = config.SendsRequestIDs, config.SendsVersions
 	t.session.SingleGateway = t.cluster.local != nil && config.Cluster.GatewayCount == 1 && !slices.Contains(config.FaultRoles, metapb.RoleGateway)
 	if config.HasIndex {
 		if err := t.createIndex(ctx); err != nil {
@@ -114,6 +114,9 @@ func (t *target) createCollection(ctx context.Context, config Config) error {
 	schema := client.Collection{
 		Name: t.collection, Dimension: config.Dimension, Metric: client.Metric(config.Metric), VectorType: client.VectorType(config.VectorType.String()),
 		ShardCount: config.ShardCount, LogGroupCount: config.LogGroupCount, SealInterval: config.SealInterval,
+	}
+	if config.SendsVersions {
+		schema.TombstoneRetention = 24 * time.Hour
 	}
 	for {
 		attemptContext, cancelAttempt := context.WithTimeout(ctx, createAttemptTimeout)

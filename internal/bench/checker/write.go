@@ -109,6 +109,9 @@ func (w *Write) FillVector(output []float32, rowIndex int) {
 	w.checker.FillVector(output, w.rows[rowIndex].key, w.firstSequence+uint64(rowIndex))
 }
 
+// GetSequence returns a number above 0 that is higher for each row that is begun later.
+func (w *Write) GetSequence(rowIndex int) uint64 { return w.firstSequence + uint64(rowIndex) }
+
 // GetAttributes returns the attributes, or nil, of the row at rowIndex, which has the given vector.
 func (w *Write) GetAttributes(rowIndex int, vector []float32) map[string]any {
 	return w.checker.getAttributes(versionID{w.rows[rowIndex].key, w.firstSequence + uint64(rowIndex)}, vector)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
@@ -23,7 +24,11 @@ func (x *execution) getReadVectorSize() int {
 // computeWrites reads the stored rows of parts and sets their write and computeErr. The views may be stale, since the
 // log leader validates them. Parts are read in groups whose rows cannot exceed a response. reservation may be nil.
 func (x *execution) computeWrites(ctx context.Context, parts []*part, reservation *fanout.RowReservation) error {
-	maxKeyCount := limits.MaxMessageSize / (2*shard.MaxKeySize + attributes.MaxSize + x.getReadVectorSize())
+	maxRowSize := 2*shard.MaxKeySize + x.getReadVectorSize()
+	if x.request.readsAttributes() {
+		maxRowSize += attributes.MaxSize
+	}
+	maxKeyCount := limits.MaxMessageSize / maxRowSize
 	for len(parts) > 0 {
 		partCount, keyCount := 1, len(parts[0].rowIndexes)
 		for ; partCount < len(parts) && keyCount+len(parts[partCount].rowIndexes) <= maxKeyCount; partCount++ {
@@ -59,7 +64,7 @@ func (x *execution) computeGroup(ctx context.Context, parts []*part, reservation
 
 // readKeys shares the read with other writes if it is small and need not wait for a position.
 func (x *execution) readKeys(ctx context.Context, parts []*part, keys []string, reservation *fanout.RowReservation) (storedRows, error) {
-	id := queueID{x.target, x.getReadVectorSize() == 0}
+	id := queueID{x.target, x.getReadVectorSize() == 0, !x.request.readsAttributes()}
 	if len(keys) <= maxBatchedRequestSize && !slices.ContainsFunc(parts, func(p *part) bool { return p.minimumPosition > 0 }) {
 		if shared, err := x.batcher.read(ctx, id, keys); err != nil {
 			return storedRows{}, err
@@ -72,7 +77,7 @@ func (x *execution) readKeys(ctx context.Context, parts []*part, keys []string, 
 
 // storedRows is the result of a read.
 type storedRows struct {
-	// rows holds the keys that exist. Its values have no Key.
+	// rows holds the live keys, and the deleted ones that have a version. Its values have no Key.
 	rows map[string]record.Row
 	// positions holds the applied position of each view, indexed by shard.
 	positions []uint64
@@ -84,18 +89,22 @@ func (e *Executor) readRows(ctx context.Context, id queueID, keys []string, part
 	for _, p := range parts {
 		positions[p.shardIndex] = p.minimumPosition
 	}
-	responses, _, err := e.reader.GetRows(ctx, fanout.NewReadRoute(id.target, positions), reservation, keys, id.omitVectors)
+	options := &querypb.GetRequest{OmitVectors: id.omitVectors, OmitAttributes: id.omitAttributes, IncludeTombstones: true}
+	responses, _, err := e.reader.ReadKeys(ctx, fanout.NewReadRoute(id.target, positions), reservation, keys, options)
 	result := storedRows{make(map[string]record.Row, len(keys)), slices.Clone(positions)}
 	for _, response := range responses {
 		for index, shardIndex := range response.Coverage.Shards {
 			result.positions[shardIndex] = response.Coverage.AppliedPositions[index]
 		}
 		for _, row := range response.Rows {
-			stored := record.Row{Attributes: row.Attributes, Vector: row.PackedVector}
+			stored := record.Row{Attributes: row.Attributes, Vector: row.PackedVector, Version: row.Version}
 			if len(row.Vector) > 0 {
 				stored.Vector = vector.AsBytes(row.Vector)
 			}
 			result.rows[row.Key] = stored
+		}
+		for _, tombstone := range response.Tombstones {
+			result.rows[tombstone.Key] = record.Row{Deleted: true, Version: tombstone.Version}
 		}
 	}
 	return result, err

@@ -33,8 +33,8 @@ type readBatcher struct {
 }
 
 type queueID struct {
-	target      *backend.Collection
-	omitVectors bool
+	target                      *backend.Collection
+	omitVectors, omitAttributes bool
 }
 
 type readBatch struct {

@@ -1,4 +1,5 @@
-// Package conditional executes the writes that depend on stored rows: updates, and inserts and deletes with a condition.
+// Package conditional executes the writes that depend on stored rows: updates, inserts and deletes with a condition,
+// and all writes of a collection with versions.
 // It reads the rows from a query node, computes ordinary log rows from them, and appends those with the position of
 // the read. The log leader rejects the write if one of its keys has changed since (journal/conditional-writes.md).
 package conditional
@@ -8,6 +9,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,7 +22,7 @@ import (
 // Operation is the kind of a Request. Its values are part of the payload hash, and so must not change.
 type Operation byte
 
-// The operations. Only Insert writes an absent key.
+// The operations. Insert writes an absent key, and so does a Delete with a version or without a condition.
 const (
 	Insert Operation = iota
 	InsertExisting
@@ -34,6 +36,7 @@ const (
 type Request struct {
 	Operation Operation
 	// Rows is in request order. For an Update, a row has no vector, and its attributes are those to set.
+	// A row with a version is skipped unless that exceeds the key's, and one without keeps the key's.
 	Rows []record.Row
 	// RemovedNames holds the ascending names to remove from each row of an Update.
 	RemovedNames [][]string
@@ -58,6 +61,10 @@ func (r *Request) SetCondition(ctx context.Context, expression string, options f
 
 // ExtendHash adds the rest of the request to a hash of its Rows. A retry therefore matches whatever rows it finds stored.
 func (r *Request) ExtendHash(rowsHash uint64) uint64 {
+	if !r.readsAttributes() && r.Operation != InsertExisting {
+		// Another attempt may have been a plain write.
+		return rowsHash
+	}
 	digest := xxhash.NewWithSeed(rowsHash)
 	var buffer []byte
 	writeText := func(rowIndex int, text string) {
@@ -74,9 +81,26 @@ func (r *Request) ExtendHash(rowsHash uint64) uint64 {
 	return digest.Sum64()
 }
 
+func (r *Request) readsAttributes() bool { return r.Operation == Update || r.condition != nil }
+
+// getDependency returns what the rows at rowIndexes use of the stored rows.
+func (r *Request) getDependency(rowIndexes []int) record.Dependency {
+	hasVersions := r.Rows[rowIndexes[0]].Version != 0
+	switch {
+	case r.readsAttributes() || r.Operation == InsertExisting:
+		return record.DependsOnRows
+	case slices.ContainsFunc(rowIndexes, func(index int) bool { return (r.Rows[index].Version != 0) != hasVersions }):
+		return record.DependsOnRows
+	case hasVersions:
+		return record.ExceedsVersions
+	default:
+		return record.KeepsVersions
+	}
+}
+
 // computeWrite applies the rows at rowIndexes, in order, to storedRows. It leaves the header and the read position unset.
 func (r *Request) computeWrite(ctx context.Context, rowIndexes []int, storedRows map[string]record.Row, slice *timeSlice) (record.Write, error) {
-	write, size := record.Write{Condition: &record.Condition{}, Rows: make([]record.Row, 0, len(rowIndexes))}, 0
+	write, size := record.Write{Condition: &record.Condition{Dependency: r.getDependency(rowIndexes)}, Rows: make([]record.Row, 0, len(rowIndexes))}, 0
 	// writtenIndexes holds the index in write.Rows of each key's latest row.
 	writtenIndexes := map[string]int{}
 	for offset, rowIndex := range rowIndexes {
@@ -86,9 +110,9 @@ func (r *Request) computeWrite(ctx context.Context, rowIndexes []int, storedRows
 		key := r.Rows[rowIndex].Key
 		stored, exists := storedRows[string(key)]
 		if index, isRepeated := writtenIndexes[string(key)]; isRepeated {
-			stored, exists = write.Rows[index], !write.Rows[index].Deleted
+			stored, exists = write.Rows[index], true
 		}
-		row, isWritten, err := r.computeRow(rowIndex, stored, exists)
+		row, isWritten, err := r.computeRow(rowIndex, stored, exists && !stored.Deleted)
 		switch size += len(row.Key) + len(row.Attributes) + len(row.Vector); {
 		case err != nil || ctx.Err() != nil:
 			return write, cmp.Or(err, ctx.Err())
@@ -108,9 +132,17 @@ func skipRow(condition *record.Condition, offset int, key []byte) {
 	condition.SkippedKeyHashes = append(condition.SkippedKeyHashes, record.HashKey(key))
 }
 
-func (r *Request) computeRow(rowIndex int, stored record.Row, exists bool) (row record.Row, isWritten bool, err error) {
-	if row = r.Rows[rowIndex]; !exists {
-		return row, r.Operation == Insert, nil
+// computeRow uses only the version of stored unless the key is live.
+func (r *Request) computeRow(rowIndex int, stored record.Row, isLive bool) (row record.Row, isWritten bool, err error) {
+	row = r.Rows[rowIndex]
+	hasVersion := row.Version != 0
+	if !hasVersion {
+		row.Version = stored.Version
+	} else if row.Version <= stored.Version {
+		return row, false, nil
+	}
+	if !isLive {
+		return row, r.Operation == Insert || r.Operation == Delete && (hasVersion || r.condition == nil), nil
 	}
 	if r.Operation == Update {
 		row.Vector = stored.Vector

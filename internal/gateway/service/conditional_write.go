@@ -23,7 +23,10 @@ import (
 )
 
 // dependsOnStoredRows reports whether request needs a read before its append.
-func dependsOnStoredRows(request WriteRequest) bool {
+func dependsOnStoredRows(request WriteRequest, target *backend.Collection) bool {
+	if (target.HasVersions.Load() || hasVersions(request)) && !isMirrored(request) {
+		return true
+	}
 	switch typed := request.(type) {
 	case *decode.Insert:
 		return typed.Condition != "" || typed.MustExist
@@ -55,7 +58,7 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 	}
 	parsed, err := parseConditionalWrite(ctx, request, target)
 	if err == nil {
-		err = w.checkRowFormats(parsed.Rows)
+		err = cmp.Or(w.checkRowFormats(parsed.Rows), w.admitVersions(ctx, target, request))
 	}
 	if err != nil {
 		return nil, err
@@ -104,7 +107,7 @@ func parseConditionalWrite(ctx context.Context, request WriteRequest, target *ba
 		parsed.Rows, parsed.RemovedNames, err = buildUpdateRows(typed, target.Attributes)
 	case *veclogv1.DeleteRequest:
 		parsed.Operation = conditional.Delete
-		parsed.Rows, err = buildDeleteRows(typed.Keys)
+		parsed.Rows, err = buildDeleteRows(typed)
 	}
 	if err != nil {
 		return nil, err
@@ -124,6 +127,9 @@ func buildUpdateRows(request *decode.Update, schema *attributeschema.Schema) (ro
 		if err := shard.ValidateKey(row.Key); err != nil {
 			return nil, nil, apierror.NewInvalid("rows[%d].key: %v", index, err)
 		}
+		if row.Version != nil && *row.Version == 0 {
+			return nil, nil, newZeroVersionError("rows[%d].version", index, row.Key)
+		}
 		set := request.GetEncodedSet(index)
 		slices.Sort(row.Remove)
 		for _, name := range row.Remove {
@@ -139,7 +145,7 @@ func buildUpdateRows(request *decode.Update, schema *attributeschema.Schema) (ro
 				return nil, nil, apierror.NewInvalid("rows[%d].remove: attribute %.64q is also in set (key %.64q)", index, name, row.Key)
 			}
 		}
-		rows, removedNames = append(rows, record.Row{Key: aliasBytes(row.Key), Attributes: set}), append(removedNames, slices.Compact(row.Remove))
+		rows, removedNames = append(rows, record.Row{Key: aliasBytes(row.Key), Attributes: set, Version: row.GetVersion()}), append(removedNames, slices.Compact(row.Remove))
 	}
 	// The rows keep their dotted names, because a nested object in set would replace the stored one.
 	return rows, removedNames, bindDeclaredRows(schema, slices.Clone(rows), "set")

@@ -70,6 +70,9 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 	if len(request.Keys) > 0 || request.Condition != "" {
 		return nil, apierror.NewInvalid("filter is set together with %d keys and condition %.64q, expected neither", len(request.Keys), request.Condition)
 	}
+	if len(request.Versions) > 0 {
+		return nil, apierror.NewInvalid("filter is set together with %d versions, which require keys", len(request.Versions))
+	}
 	if err := bindFilter(ctx, &request.Filter, target.Attributes); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package service
 import (
 	"unsafe"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -50,7 +51,10 @@ func buildInsertRows(request *decode.Insert, target *backend.Collection) ([]reco
 		if err != nil {
 			return nil, apierror.NewInvalid("rows[%d].%v (key %.64q)", index, err, row.Key)
 		}
-		rows[index] = record.Row{Key: aliasBytes(row.Key), Attributes: storedAttributes, Vector: storedVector}
+		if row.Version != nil && *row.Version == 0 && !isMirrored(request) {
+			return nil, newZeroVersionError("rows[%d].version", index, row.Key)
+		}
+		rows[index] = record.Row{Key: aliasBytes(row.Key), Attributes: storedAttributes, Vector: storedVector, Version: row.GetVersion()}
 	}
 	return rows, bindDeclaredRows(target.Attributes, rows, "attributes")
 }
@@ -70,7 +74,8 @@ func (w *Writer) checkRowFormats(rows []record.Row) error {
 	return nil
 }
 
-func buildDeleteRows(keys []string) ([]record.Row, error) {
+func buildDeleteRows(request *veclogv1.DeleteRequest) ([]record.Row, error) {
+	keys := request.Keys
 	if len(keys) == 0 {
 		return nil, apierror.NewInvalid("keys: list is empty, expected 1 to %d keys or a non-empty filter", limits.MaxRowCount)
 	}
@@ -80,6 +85,14 @@ func buildDeleteRows(keys []string) ([]record.Row, error) {
 	rows := make([]record.Row, len(keys))
 	for index, key := range keys {
 		rows[index] = record.Row{Key: aliasBytes(key), Deleted: true}
+	}
+	if len(request.Versions) > 0 && len(request.Versions) != len(keys) {
+		return nil, apierror.NewInvalid("versions: list has %d elements, expected none or one for each of the %d keys", len(request.Versions), len(keys))
+	}
+	for index, version := range request.Versions {
+		if rows[index].Version = version; version == 0 && !isMirrored(request) {
+			return nil, newZeroVersionError("versions[%d]", index, keys[index])
+		}
 	}
 	return rows, nil
 }

@@ -96,7 +96,7 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest, atte
 	}
 	w.Collections.WaitForFence(ctx, target)
 	write := w.writeUnconditionally
-	if dependsOnStoredRows(request) {
+	if dependsOnStoredRows(request, target) {
 		write = w.writeConditionally
 	}
 	response, err := write(ctx, target, request, attempt)
@@ -122,7 +122,11 @@ func (w *Writer) writeUnconditionally(ctx context.Context, target *backend.Colle
 		w.releaseWrite(&prepared, false)
 		return nil, apierror.RefuseAllRows(err, len(prepared.rows))
 	}
-	return w.finishWrite(&prepared, w.Log.Append(ctx, target.Schema, prepared.writes))
+	results := w.Log.Append(ctx, target.Schema, prepared.writes)
+	if slices.ContainsFunc(results, requiresVersions) {
+		w.repeatWithVersions(ctx, &prepared, results)
+	}
+	return w.finishWrite(&prepared, results)
 }
 
 // StartWrite is WriteRows without blocking. Unless it returns an error, it calls onDone once, at the latest soon after abort.
@@ -133,7 +137,7 @@ func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reserva
 		return nil, err
 	}
 	target := w.Collections.FindCached(request.GetCollection())
-	if target == nil || !target.MatchesID(request.GetExpectedId()) || attempt.NeedsControlWrites() || !w.Collections.IsWritable(target) || dependsOnStoredRows(request) {
+	if target == nil || !target.MatchesID(request.GetExpectedId()) || attempt.NeedsControlWrites() || !w.Collections.IsWritable(target) || dependsOnStoredRows(request, target) {
 		return nil, ErrMustBlock
 	}
 	prepared, err := w.prepareWrite(target, request, &attempt, reservation, now)
@@ -145,9 +149,22 @@ func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reserva
 		return nil, err
 	}
 	return w.Log.StartAppend(target.Schema, prepared.writes, func(results []logclient.AppendResult) {
-		response, err := w.finishWrite(&prepared, results)
-		onDone(response, w.identities.ReplaceExpiredTicket(&prepared.attempt, err))
+		if !slices.ContainsFunc(results, requiresVersions) {
+			onDone(w.finishStartedWrite(&prepared, results))
+			return
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), streamedRepeatTimeout)
+			defer cancel()
+			w.repeatWithVersions(reservation.Attach(ctx), &prepared, results)
+			onDone(w.finishStartedWrite(&prepared, results))
+		}()
 	}), nil
+}
+
+func (w *Writer) finishStartedWrite(prepared *preparedWrite, results []logclient.AppendResult) (*veclogv1.WriteResponse, error) {
+	response, err := w.finishWrite(prepared, results)
+	return response, w.identities.ReplaceExpiredTicket(&prepared.attempt, err)
 }
 
 // prepareWrite does everything that precedes the append, without blocking.
@@ -165,7 +182,7 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 			err = w.checkRowFormats(prepared.rows)
 		}
 	case *veclogv1.DeleteRequest:
-		prepared.rows, err = buildDeleteRows(typed.Keys)
+		prepared.rows, err = buildDeleteRows(typed)
 	}
 	if err != nil {
 		w.releaseWrite(&prepared, false)
@@ -229,9 +246,14 @@ func hashRows(rows []record.Row) uint64 {
 	for index := range rows {
 		row := &rows[index]
 		// Only a delete has an empty vector, so the sizes also encode the operation.
-		var sizes [8]byte
-		binary.LittleEndian.PutUint64(sizes[:], uint64(len(row.Key))|uint64(len(row.Attributes))<<16|uint64(len(row.Vector))<<32)
-		for _, part := range [...][]byte{sizes[:], row.Key, row.Attributes, row.Vector} {
+		// The highest bit of the sizes announces a version.
+		var buffer [16]byte
+		sizes := uint64(len(row.Key)) | uint64(len(row.Attributes))<<16 | uint64(len(row.Vector))<<32
+		header := binary.LittleEndian.AppendUint64(buffer[:0], sizes|min(row.Version, 1)<<63)
+		if row.Version != 0 {
+			header = binary.LittleEndian.AppendUint64(header, row.Version)
+		}
+		for _, part := range [...][]byte{header, row.Key, row.Attributes, row.Vector} {
 			_, _ = digest.Write(part) // Never fails.
 		}
 	}

@@ -30,7 +30,7 @@ func (s *Session) DeleteMatches(ctx context.Context, matches *checker.Matches) e
 	write := s.BeginWrite(matches.Keys, true)
 	// The deleted_count of a retry would omit the rows of the earlier attempts.
 	response, err := s.client.DeleteByFilter(ctx, s.collection, matches.Filter.FormatExpression(), client.WithoutRetries())
-	if endWrite(write, response, err); err == nil {
+	if s.endWrite(write, response, err); err == nil {
 		matches.CheckCount(response.DeletedCount)
 	}
 	return err

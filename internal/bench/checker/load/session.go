@@ -26,6 +26,8 @@ type Session struct {
 	SingleGateway bool
 	// SendsRequestIDs gives every write a random request_id.
 	SendsRequestIDs bool
+	// SendsVersions gives each inserted or deleted row its sequence as a version. A row that a later one overtakes is skipped.
+	SendsVersions bool
 
 	client     *client.Client
 	collection string
@@ -91,16 +93,26 @@ func (s *Session) SendInsert(ctx context.Context, write *checker.Write, options 
 		vector := buffer.vectors[index*s.dimension : (index+1)*s.dimension]
 		write.FillVector(vector, index)
 		buffer.rows = append(buffer.rows, client.Row{Key: key, Vector: vector, Attributes: write.GetAttributes(index, vector)})
+		if s.SendsVersions {
+			buffer.rows[index].Version = write.GetSequence(index)
+		}
 	}
 	response, err := s.client.Insert(ctx, s.collection, buffer.rows, s.addRequestID(options)...)
-	return endWrite(write, response, err), err
+	return s.endWrite(write, response, err), err
 }
 
 // Delete deletes each key.
 func (s *Session) Delete(ctx context.Context, keys []uint64, options ...client.WriteOption) (WriteResult, error) {
 	write := s.BeginWrite(keys, true)
+	if s.SendsVersions {
+		versions := make([]uint64, len(keys))
+		for index := range versions {
+			versions[index] = write.GetSequence(index)
+		}
+		options = append(slices.Clip(options), client.WithVersions(versions...))
+	}
 	response, err := s.client.Delete(ctx, s.collection, write.Keys, s.addRequestID(options)...)
-	return endWrite(write, response, err), err
+	return s.endWrite(write, response, err), err
 }
 
 func (s *Session) addRequestID(options []client.WriteOption) []client.WriteOption {
@@ -110,19 +122,26 @@ func (s *Session) addRequestID(options []client.WriteOption) []client.WriteOptio
 	return append(slices.Clip(options), client.WithRequestID(rand.Text()))
 }
 
-func endWrite(write *checker.Write, response client.WriteResult, err error) WriteResult {
+func (s *Session) endWrite(write *checker.Write, response client.WriteResult, err error) WriteResult {
 	var outcome checker.Outcome
 	if err == nil {
 		outcome.GetPosition = func(shard uint32) uint64 { return findPosition(response.ShardPositions, shard) }
-	} else if detail, ok := errors.AsType[*client.Error](err); ok && len(detail.RefusedRows)+len(detail.UnknownRows) > 0 {
+	} else if detail, ok := errors.AsType[*client.Error](err); ok && len(detail.RefusedRows)+len(detail.UnknownRows) > 0 && !s.SendsVersions {
 		outcome.RefusedRows, outcome.UnknownRows = detail.RefusedRows, detail.UnknownRows
 	} else {
+		// An error does not tell a written row from a skipped one.
 		for index := range write.Keys {
 			outcome.UnknownRows = append(outcome.UnknownRows, index)
 		}
 	}
-	write.End(outcome)
 	refused, unknown := len(outcome.RefusedRows), len(outcome.UnknownRows)
+	// No attempt wrote a skipped row. The versions of a key ascend within a request, so its first rows are those.
+	for index, skippedKeys := 0, response.SkippedKeys; len(skippedKeys) > 0 && index < len(write.Keys); index++ {
+		if write.Keys[index] == skippedKeys[0] {
+			outcome.RefusedRows, skippedKeys = append(outcome.RefusedRows, index), skippedKeys[1:]
+		}
+	}
+	write.End(outcome)
 	return WriteResult{write, response.Position, len(write.Keys) - refused - unknown, refused, unknown}
 }
 
