@@ -27,7 +27,7 @@ func newImportCommand() *cobra.Command {
 		Use: "import COLLECTION INPUT...", Short: "Insert the rows of JSON Lines, Parquet, Arrow or NumPy files", Args: requireArguments,
 		Long: "Insert the rows of .jsonl (also .gz or .zst), .parquet, .arrow or .npy files into an existing collection.\n" +
 			"An input is a file, a directory or a glob, local or below an s3:// URL, or - for standard input.\n\n" +
-			"Every column other than the key and the vector becomes an attribute. If a key repeats, its last row wins.\n" +
+			"Every column other than the key, the vector and the version becomes an attribute. If a key repeats, its highest version or else its last row wins.\n" +
 			"The import stops at the first invalid row, after writing every row before it.\n" +
 			"A repeated import skips the rows that an earlier import of the same input wrote, so later deletes and updates stay in effect.",
 		Example: "  veclog import photos photos.parquet --key-column id --vector-column embedding\n  veclog import photos embeddings.npy --keys-file keys.txt\n  veclog import photos 's3://backfill/2026/**/*.parquet'",
@@ -36,6 +36,8 @@ func newImportCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.KeyColumn, "key-column", "", "`column` of string or integer keys; empty for none (default \""+rowfile.KeyColumn+"\", if it exists)")
 	flags.StringVar(&options.VectorColumn, "vector-column", rowfile.VectorColumn, "`column` of vectors")
+	flags.StringVar(&options.VersionColumn, "version-column", "", "`column` of the rows' versions; empty for none (default \"version\", if the file also has the column \"attributes\")")
+	flags.StringVar(&options.Condition, "condition", "", conditionFlagUsage)
 	flags.StringVar(&options.VectorBytes, "vector-bytes", "", "`type` whose little-endian bytes the vector column holds: float16, bfloat16 or float32")
 	flags.StringSliceVar(&options.IgnoredColumns, "ignore-columns", nil, "comma-separated `columns` that do not become attributes")
 	flags.StringVar(&options.KeysFile, "keys-file", "", "text `file` with one key per line for a file without keys (default: each row's index)")
@@ -58,6 +60,7 @@ func newImportCommand() *cobra.Command {
 			return err
 		}
 		options.HasNoKeyColumn = options.KeyColumn == "" && flags.Changed("key-column")
+		options.HasNoVersionColumn = options.VersionColumn == "" && flags.Changed("version-column")
 		display := newProgressDisplay()
 		options.ReportProgress, options.ReportRetry, options.ReportNotice = display.showProgress, display.showRetry, display.showNotice
 		if cacheDirectory, err := os.UserCacheDir(); err == nil {
@@ -82,7 +85,8 @@ func newExportCommand() *cobra.Command {
 		Use: "export COLLECTION DESTINATION", Short: "Write rows to JSON Lines, Parquet or Arrow files", Args: requireArguments,
 		Long: "Write all rows to a .jsonl (also .gz or .zst), .parquet or .arrow file. A local file is replaced once the export is complete; an S3 object never is.\n" +
 			"A destination that ends with a slash, or is an empty directory, gets part files. It can be an s3:// URL.\n\n" +
-			"The export holds one consistent view of each shard, with every write acknowledged before it began. With --filter, it is a scan.",
+			"The export holds one consistent view of each shard, with every write acknowledged before it began. With --filter, it is a scan.\n" +
+			"It has the versions of the live rows, and omits tombstones.",
 		Example: "  veclog export photos photos.parquet\n  veclog export photos s3://exports/photos/ --format jsonl.zst",
 	}
 	var options bulk.ExportOptions
@@ -106,6 +110,7 @@ func newExportCommand() *cobra.Command {
 		}
 		display := newProgressDisplay()
 		options.MaxPartSize, options.ReportProgress, options.ReportRetry = int64(min(partSize, math.MaxInt64)), display.showProgress, display.showRetry
+		options.ReportNotice = display.showNotice
 		rowCount, err := bulk.Export(ctx, c, collection, arguments[1], options)
 		return display.showResult(output, "Exported", rowCount, 0, err)
 	})

@@ -101,7 +101,11 @@ var rowTableHeader = []any{"KEY", "ATTRIBUTES", "VECTOR"}
 func appendRows(table [][]any, rows []client.Row, output *printer) [][]any {
 	if !output.useJSON {
 		for _, row := range rows {
-			table = append(table, []any{row.Key, formatJSON(row.Attributes), formatJSON(row.Vector)})
+			cells := []any{row.Key, formatJSON(row.Attributes), formatJSON(row.Vector)}
+			if row.Version != 0 {
+				cells = append(cells, fmt.Sprint("version ", row.Version))
+			}
+			table = append(table, cells)
 		}
 	}
 	return table

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,7 +13,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 )
 
-const vectorFlagUsage = "comma-separated `components`, with or without brackets"
+const (
+	vectorFlagUsage    = "comma-separated `components`, with or without brackets"
+	conditionFlagUsage = "skip a stored row unless this CEL `expression` over its attributes, and any written ones as new, is true"
+)
 
 func newInsertCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -22,7 +26,7 @@ func newInsertCommand() *cobra.Command {
 	vectorText := command.Flags().String("vector", "", vectorFlagUsage+" (required)")
 	attributesText := command.Flags().String("attributes", "{}", "JSON `object` of strings, numbers, booleans, lists and nested objects")
 	mustExist := command.Flags().Bool("must-exist", false, "skip the row if its key is absent")
-	condition := registerConditionFlag(command)
+	condition, version := registerConditionFlag(command), registerVersionFlag(command)
 	command.MarkFlagsOneRequired("vector")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
 		vector, err := parseVector(*vectorText)
@@ -37,7 +41,7 @@ func newInsertCommand() *cobra.Command {
 		if *mustExist {
 			options = append(options, client.WithMustExist())
 		}
-		result, err := c.Insert(ctx, arguments[0], []client.Row{{Key: arguments[1], Vector: vector, Attributes: attributes}}, options...)
+		result, err := c.Insert(ctx, arguments[0], []client.Row{{Key: arguments[1], Vector: vector, Attributes: attributes, Version: *version}}, options...)
 		if err != nil {
 			return err
 		}
@@ -46,7 +50,29 @@ func newInsertCommand() *cobra.Command {
 }
 
 func registerConditionFlag(command *cobra.Command) *string {
-	return command.Flags().String("condition", "", "skip a stored row unless this CEL `expression` over its attributes, and any written ones as new, is true")
+	return command.Flags().String("condition", "", conditionFlagUsage)
+}
+
+// versionFlag implements pflag.Value. It is 0 if the flag is absent.
+type versionFlag uint64
+
+func (f *versionFlag) String() string { return strconv.FormatUint(uint64(*f), 10) }
+func (f *versionFlag) Type() string   { return "integer" }
+
+func (f *versionFlag) Set(text string) error {
+	version, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || version == 0 {
+		return fmt.Errorf("version is %q, expected an integer above 0", text)
+	}
+	*f = versionFlag(version)
+	return nil
+}
+
+// registerVersionFlag avoids the name --version, whose variable VECLOG_VERSION would often hold a release.
+func registerVersionFlag(command *cobra.Command) *uint64 {
+	version := new(uint64)
+	command.Flags().Var((*versionFlag)(version), "row-version", "store this version, and skip a key that already has it or a higher one")
+	return version
 }
 
 func newUpdateCommand() *cobra.Command {
@@ -56,7 +82,7 @@ func newUpdateCommand() *cobra.Command {
 	}
 	setText := command.Flags().String("set", "{}", "JSON `object` of the attributes to add or replace; null removes one")
 	removedNames := command.Flags().StringArray("remove", nil, "`name` of an attribute to remove; may be repeated")
-	condition := registerConditionFlag(command)
+	condition, version := registerConditionFlag(command), registerVersionFlag(command)
 	command.MarkFlagsOneRequired("set", "remove")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
 		set, err := rowfile.ParseAttributes([]byte(*setText))
@@ -65,7 +91,7 @@ func newUpdateCommand() *cobra.Command {
 		}
 		var rows []client.RowUpdate
 		for _, key := range arguments[1:] {
-			rows = append(rows, client.RowUpdate{Key: key, Set: set, Remove: *removedNames})
+			rows = append(rows, client.RowUpdate{Key: key, Set: set, Remove: *removedNames, Version: *version})
 		}
 		result, err := c.Update(ctx, arguments[0], rows, client.WithCondition(*condition))
 		if err != nil {
@@ -81,8 +107,9 @@ func newDeleteCommand() *cobra.Command {
 		Example: "  veclog delete photos photo-1 photo-2\n  veclog delete photos --filter 'attributes.contributor == \"c-17\"'",
 	}
 	filter := command.Flags().String("filter", "", "instead of keys, delete every row that satisfies this CEL `expression`")
-	condition := registerConditionFlag(command)
+	condition, version := registerConditionFlag(command), registerVersionFlag(command)
 	command.MarkFlagsMutuallyExclusive("filter", "condition")
+	command.MarkFlagsMutuallyExclusive("filter", "row-version")
 	// Cobra checks the arguments before VECLOG_* variables are applied, so a variable cannot select a delete by filter.
 	isByFilter := false
 	command.Args = func(command *cobra.Command, arguments []string) error {
@@ -98,7 +125,11 @@ func newDeleteCommand() *cobra.Command {
 		if isByFilter {
 			return deleteByFilter(ctx, c, output, arguments[0], *filter)
 		}
-		result, err := c.Delete(ctx, arguments[0], arguments[1:], client.WithCondition(*condition))
+		options := []client.WriteOption{client.WithCondition(*condition)}
+		if *version != 0 {
+			options = append(options, client.WithVersions(slices.Repeat([]uint64{*version}, len(arguments)-1)...))
+		}
+		result, err := c.Delete(ctx, arguments[0], arguments[1:], options...)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"sync"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
@@ -24,7 +25,7 @@ type ShardExporter interface {
 	ExportShard(ctx context.Context, collection string, shardIndex int, handleRows func([]client.Row) error, options ...client.ReadOption) error
 }
 
-// ExportOptions configures Export. Both callbacks are required.
+// ExportOptions configures Export. All callbacks are required.
 type ExportOptions struct {
 	// Format is an extension without its first dot. It defaults to that of a file, and to Parquet in a directory.
 	Format string
@@ -33,6 +34,8 @@ type ExportOptions struct {
 	// Filter is a CEL expression that selects the rows. With one, the export is a scan instead of a view of each shard.
 	Filter         string
 	ReportProgress func(Progress)
+	// ReportNotice receives a sentence for the user.
+	ReportNotice func(string)
 	// ReportRetry receives the error after which a shard is read again. It is called concurrently.
 	ReportRetry func(error)
 	// heartbeatInterval is defaultHeartbeatInterval if it is zero.
@@ -42,7 +45,7 @@ type ExportOptions struct {
 // Export writes one consistent view of each shard to a file or directory, local or in S3, and returns the number of
 // rows. Each view includes every write acknowledged before the call. An incomplete export cannot be imported.
 func Export(ctx context.Context, source ShardExporter, collection client.Collection, location string, options ExportOptions) (rowCount int64, err error) {
-	output := rowOutput{dimension: collection.Dimension, format: options.Format, maxPartSize: options.MaxPartSize}
+	output := rowOutput{dimension: collection.Dimension, hasVersions: collection.TombstoneRetention != 0, format: options.Format, maxPartSize: options.MaxPartSize}
 	output.heartbeatInterval = cmp.Or(options.heartbeatInterval, defaultHeartbeatInterval)
 	schema, err := attributeschema.New(collection.AttributeTypes)
 	if err != nil {
@@ -70,9 +73,20 @@ func Export(ctx context.Context, source ShardExporter, collection client.Collect
 			return reader.scanRows(ctx, options.Filter, handleRows)
 		}
 	}
+	if output.hasVersions {
+		options.ReportNotice("The export has the versions of the live rows, but omits tombstones. After an import into another collection, " +
+			"a late write can insert a deleted key again. A snapshot, a backup and a mirror keep the tombstones.")
+	}
+	var omissionNotice sync.Once
 	err = output.writeRows(ctx, func(ctx context.Context, handleRows rowsHandler) error {
 		return readRows(ctx, func(rows []client.Row) error {
-			for _, row := range rows {
+			for index, row := range rows {
+				if row.Version != 0 && !output.hasVersions {
+					rows[index].Version = 0
+					omissionNotice.Do(func() {
+						options.ReportNotice("The export omits the rows' versions, because the collection no longer has a tombstone_retention.")
+					})
+				}
 				schema.NestDeclaredPaths(row.Attributes)
 			}
 			rowCount += int64(len(rows))

@@ -204,7 +204,7 @@ func TestContinuedImportTakesLaterKeysOfKeysFile(t *testing.T) {
 func TestCorruptCompressedFileWritesNoRow(t *testing.T) {
 	for _, name := range []string{"rows.jsonl.gz", "rows.jsonl.zst"} {
 		var content bytes.Buffer
-		writer, err := rowfile.NewWriter(&content, name, 1)
+		writer, err := rowfile.NewWriter(&content, name, 1, false)
 		require.NoError(t, err)
 		for index := range 20_000 {
 			require.NoError(t, writer.WriteRows([]client.Row{{Key: fmt.Sprint(index), Vector: []float32{1}}}))
@@ -329,7 +329,7 @@ func TestExportBelowAPartitionKeepsItsAttributesInEveryStore(t *testing.T) {
 				_, err := Export(t.Context(), &fakeExporter{}, testCollection, root.getLocation(path), ExportOptions{Format: "jsonl", MaxPartSize: 1 << 20, ReportProgress: func(Progress) {}})
 				require.NoError(t, err)
 			} else {
-				writer, err := rowfile.NewWriter(&content, name, 1)
+				writer, err := rowfile.NewWriter(&content, name, 1, false)
 				require.NoError(t, err)
 				require.NoError(t, writer.WriteRows([]client.Row{{Key: "a", Vector: []float32{1}}}))
 				require.NoError(t, writer.Close())

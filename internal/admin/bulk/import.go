@@ -64,6 +64,8 @@ type ImportOptions struct {
 	CheckpointDirectory string
 	// CheckpointErr says why there is no CheckpointDirectory. Like an unwritable one, it fails an import without SkipRowCount.
 	CheckpointErr error
+	// Condition is empty, or the argument of client.WithCondition for every row.
+	Condition string
 	// ReplacesRows lets a file without keys replace the stored rows whose keys equal its row indexes.
 	ReplacesRows bool
 	// ReportNotice receives a sentence for the user.
@@ -76,6 +78,8 @@ type ImportOptions struct {
 // ImportResult counts the rows of an import.
 type ImportResult struct {
 	WrittenRowCount int64
+	// RejectedRowCount of the written rows have changed nothing, because of their version or the condition.
+	RejectedRowCount int64
 	// SkippedRowCount rows were not written because an earlier import had written them.
 	SkippedRowCount int64
 }
@@ -83,30 +87,49 @@ type ImportResult struct {
 // batch is the rows of one insert.
 type batch struct {
 	rows []client.Row
-	// checksumsByKey has the checksum of each key's last row.
+	// indexesByKey has the index of each key's final row, which is its first with the highest version or else its last.
+	// checksumsByKey has that row's checksum.
+	indexesByKey   map[string]int
 	checksumsByKey map[string]uint64
-	size           int
-	firstLocation  rowfile.Location
-	lastRow        rowfile.Row
+	// rejectedRowCount is complete once done is closed.
+	rejectedRowCount int
+	size             int
+	firstLocation    rowfile.Location
+	lastRow          rowfile.Row
 	// done is closed after err and duration are set.
 	done     chan struct{}
 	err      error
 	duration time.Duration
 }
 
-// listLastRows returns the last row of each key, so that the batch takes one position for each entry of the checkpoint.
-func (b *batch) listLastRows() []client.Row {
+// addRow requires canReplace.
+func (b *batch) addRow(row rowfile.Row) {
+	index, isRepeated := b.indexesByKey[row.Key]
+	if isRepeated && row.Version != 0 && row.Version <= b.rows[index].Version {
+		b.rejectedRowCount++
+	} else {
+		b.indexesByKey[row.Key], b.checksumsByKey[row.Key] = len(b.rows), row.Checksum
+	}
+	b.rows, b.size, b.lastRow = append(b.rows, row.Row), b.size+len(row.Key)+row.Size, row
+}
+
+// canReplace reports whether one row has the effect of both row and the batch's rows with its key.
+func (b *batch) canReplace(row client.Row, hasCondition bool) bool {
+	index, isRepeated := b.indexesByKey[row.Key]
+	return !isRepeated || !hasCondition && (row.Version == 0) == (b.rows[index].Version == 0)
+}
+
+// listFinalRows returns the final row of each key, so that the batch takes one position for each entry of the checkpoint.
+func (b *batch) listFinalRows() []client.Row {
 	if len(b.rows) == len(b.checksumsByKey) {
 		return b.rows
 	}
 	var rows []client.Row
-	isListed := map[string]bool{}
-	for _, row := range slices.Backward(b.rows) {
-		if !isListed[row.Key] {
-			rows, isListed[row.Key] = append(rows, row), true
+	for index, row := range b.rows {
+		if b.indexesByKey[row.Key] == index {
+			rows = append(rows, row)
 		}
 	}
-	slices.Reverse(rows)
 	return rows
 }
 
@@ -165,6 +188,7 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 	if err != nil {
 		return ImportResult{}, fmt.Errorf("attribute types of collection %q: %w", collection.Name, err)
 	}
+	options.AcceptsVersions = collection.TombstoneRetention != 0
 	dataset, err := rowfile.OpenDataset(ctx, inputs, options.ReadOptions)
 	if err != nil {
 		return ImportResult{}, err
@@ -192,6 +216,9 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 	if i.result.SkippedRowCount > 0 {
 		options.ReportNotice(fmt.Sprintf("Rows skipped: %d, which an earlier import of this input wrote. Any later delete or update of them stays in effect. "+
 			"To write every row again, pass --skip-rows 0.", i.result.SkippedRowCount))
+	}
+	if i.result.RejectedRowCount > 0 {
+		options.ReportNotice(fmt.Sprintf("Rows that changed nothing because of their version or the condition: %d.", i.result.RejectedRowCount))
 	}
 	if err == nil {
 		return i.result, i.checkInferredColumns(ctx)
@@ -298,12 +325,16 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 	if err := i.claimColumnTypes(ctx, row.Row); err != nil {
 		return fmt.Errorf("%s: %w", row.Location, err)
 	}
+	if i.filling != nil && !i.filling.canReplace(row.Row, i.options.Condition != "") {
+		if err := i.sendBatch(ctx); err != nil {
+			return err
+		}
+	}
 	if i.filling == nil {
-		i.filling = &batch{checksumsByKey: map[string]uint64{}, firstLocation: row.Location, done: make(chan struct{})}
+		i.filling = &batch{indexesByKey: map[string]int{}, checksumsByKey: map[string]uint64{}, firstLocation: row.Location, done: make(chan struct{})}
 	}
 	b := i.filling
-	b.rows, b.checksumsByKey[row.Key], b.size, b.lastRow = append(b.rows, row.Row), row.Checksum, b.size+len(row.Key)+row.Size, row
-	if b.size >= maxBatchSize || len(b.rows) == client.MaxRowCount {
+	if b.addRow(row); b.size >= maxBatchSize || len(b.rows) == client.MaxRowCount {
 		return i.sendBatch(ctx)
 	}
 	return nil
@@ -318,6 +349,10 @@ func (i *importer) validateRow(row client.Row) (size int, checksum uint64, err e
 		}
 		return 0, 0, fmt.Errorf("vector: %w", err)
 	}
+	if row.Version != 0 && !i.options.AcceptsVersions {
+		return 0, 0, fmt.Errorf("the row has the version %d, which requires a tombstone_retention, and collection %q has none; "+
+			"set one with `veclog collection tombstone-retention`, skip the column with --ignore-columns, or make it an attribute with --version-column=", row.Version, i.collection.Name)
+	}
 	encoded, err := attributes.EncodeMap(row.Attributes)
 	if err == nil {
 		_, err = i.schema.BindRow(encoded)
@@ -325,7 +360,7 @@ func (i *importer) validateRow(row client.Row) (size int, checksum uint64, err e
 	if err != nil {
 		return 0, 0, fmt.Errorf("%w; --ignore-columns skips a column", err)
 	}
-	digest := xxhash.NewWithSeed(xxhash.Sum64(encoded))
+	digest := xxhash.NewWithSeed(xxhash.Sum64(encoded) + row.Version)
 	_, _ = digest.Write(cast.Slice[byte](row.Vector)) // Never fails.
 	return 4*len(row.Vector) + len(encoded), digest.Sum64(), nil
 }
@@ -348,7 +383,7 @@ func (i *importer) sendBatch(ctx context.Context) error {
 	i.hasSentBatch, i.pending = true, append(i.pending, b)
 	go func() {
 		startTime := time.Now()
-		b.err = i.checkpoint.recordBatch(b.checksumsByKey, func() (batchOutcome, error) { return i.insertRows(ctx, b.listLastRows()) })
+		b.err = i.checkpoint.recordBatch(b.checksumsByKey, func() (batchOutcome, error) { return i.insertRows(ctx, b) })
 		b.duration = time.Since(startTime)
 		close(b.done)
 	}()
@@ -393,6 +428,7 @@ func (i *importer) completeOldestBatch(ctx context.Context) {
 	} else {
 		i.extraWindowSize = 0
 	}
+	i.result.RejectedRowCount += int64(b.rejectedRowCount)
 	i.result.WrittenRowCount, i.lastWritten = i.result.WrittenRowCount+int64(len(b.rows)), b.lastRow
 	i.options.ReportProgress(Progress{i.result.WrittenRowCount, b.lastRow.Progress})
 }

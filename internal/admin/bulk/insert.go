@@ -56,9 +56,11 @@ func (o batchOutcome) addFailure(rows []client.Row, err error, isConditional boo
 // insertRows continues through an overload of any length by resending refused rows as a new write. It resends rows with
 // an unknown outcome only after an overload has outlasted their call. sendBatch and writeAllRows fence that call's attempts.
 // The end of ctx stops the resends, but not the call in progress, whose outcome the next import needs.
-func (i *importer) insertRows(ctx context.Context, rows []client.Row) (batchOutcome, error) {
+func (i *importer) insertRows(ctx context.Context, b *batch) (batchOutcome, error) {
+	rows := b.listFinalRows()
+	maySkipRows := i.keyChecker != nil || i.options.Condition != "" || slices.ContainsFunc(rows, func(row client.Row) bool { return row.Version != 0 })
 	allRows, outcome := rows, batchOutcome{}
-	options := []client.WriteOption{client.WithExpectedID(i.collection.ID)}
+	options := []client.WriteOption{client.WithExpectedID(i.collection.ID), client.WithCondition(i.options.Condition)}
 	if i.keyChecker != nil {
 		// Another import may have taken a key since the check.
 		options = append(options, client.WithCondition("false"))
@@ -70,7 +72,7 @@ func (i *importer) insertRows(ctx context.Context, rows []client.Row) (batchOutc
 	})
 	policy.ReportFailure = func(err error, _ int) {
 		// An error lists no skipped keys, so a conditional write is resent whole.
-		if failure, _ := errors.AsType[*client.Error](err); i.keyChecker == nil {
+		if failure, _ := errors.AsType[*client.Error](err); !maySkipRows {
 			var remainingRows []client.Row
 			for _, rowIndex := range slices.Sorted(slices.Values(slices.Concat(failure.RefusedRows, failure.UnknownRows))) {
 				remainingRows = append(remainingRows, rows[rowIndex])
@@ -83,7 +85,7 @@ func (i *importer) insertRows(ctx context.Context, rows []client.Row) (batchOutc
 			i.abandonedWriteCount.Add(1)
 		}
 		if err != nil {
-			outcome.addFailure(rows, err, i.keyChecker != nil)
+			outcome.addFailure(rows, err, maySkipRows)
 		}
 		return err
 	})
@@ -93,6 +95,10 @@ func (i *importer) insertRows(ctx context.Context, rows []client.Row) (batchOutc
 		outcome.addRows(allRows, rowUnwritten)
 	case len(result.SkippedKeys) == 0:
 		return nil, nil
+	case i.keyChecker == nil:
+		// Unlike nil, this outcome does not claim a position for each row.
+		outcome.addRows(allRows, rowWritten)
+		b.rejectedRowCount += len(result.SkippedKeys)
 	default:
 		if err = i.keyChecker.compareSkippedRows(ctx, rows, result); err == nil {
 			outcome.addRows(allRows, rowWritten)

@@ -181,7 +181,7 @@ func (i *importer) findOutcomes(ctx context.Context, rowsByKey map[string]rowfil
 			return nil, err
 		}
 		for _, row := range stored.Rows {
-			if areRowsEqual(row, rowsByKey[row.Key].Row, i.schema, i.space.Type) {
+			if sent := rowsByKey[row.Key].Row; row.Version >= sent.Version && areRowsEqual(row, sent, i.schema, i.space.Type) {
 				outcomes[row.Key] = rowWritten
 			}
 		}
@@ -202,11 +202,16 @@ func (i *importer) findOutcomes(ctx context.Context, rowsByKey map[string]rowfil
 	current := newBaseline(count, i.collection.ShardCount)
 	for unit, keys := range differentKeys {
 		outcome := rowUnknown
-		if i.resumption.sentBatches[unit.batchIndex].baseline.provesUnwritten(current, unit.shardIndex, int64(len(keys))) {
+		// The proof assumes that a batch writes all its rows or none.
+		maySkipRows := i.options.Condition != "" || slices.ContainsFunc(keys, func(key string) bool { return rowsByKey[key].Version != 0 })
+		if !maySkipRows && i.resumption.sentBatches[unit.batchIndex].baseline.provesUnwritten(current, unit.shardIndex, int64(len(keys))) {
 			outcome = rowUnwritten
 		}
 		for _, key := range keys {
-			outcomes[key] = outcome
+			if outcomes[key] = outcome; rowsByKey[key].Version != 0 && i.options.Condition == "" {
+				// The collection itself skips the row if it was written before.
+				outcomes[key] = rowUnwritten
+			}
 		}
 	}
 	return outcomes, nil

@@ -30,7 +30,8 @@ type rowsProducer = func(ctx context.Context, handleRows rowsHandler) error
 // rowOutput writes the rows of an export to its destination.
 type rowOutput struct {
 	destination
-	dimension int
+	dimension   int
+	hasVersions bool
 	// format is the extension of the files, without its first dot, or empty for that of destination.path.
 	format            string
 	maxPartSize       int64
@@ -137,7 +138,7 @@ func (o rowOutput) newWriter(output io.Writer, key string) (rowfile.Writer, erro
 	if o.format != "" {
 		key = "." + o.format
 	}
-	return rowfile.NewWriter(output, key, o.dimension)
+	return rowfile.NewWriter(output, key, o.dimension, o.hasVersions)
 }
 
 func (o rowOutput) encodeRows(ctx context.Context, output io.Writer, key string, batches <-chan []client.Row) error {

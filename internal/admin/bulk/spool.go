@@ -34,6 +34,7 @@ type spooledRow struct {
 	Key        string
 	Vector     []byte
 	Attributes []byte
+	Version    uint64
 }
 
 func (s *spool) appendRows(rows []client.Row) (err error) {
@@ -50,7 +51,7 @@ func (s *spool) appendRows(rows []client.Row) (err error) {
 	}
 	spooled := make([]spooledRow, len(rows))
 	for index, row := range rows {
-		spooled[index] = spooledRow{Key: row.Key, Vector: vector.AsBytes(row.Vector)}
+		spooled[index] = spooledRow{Key: row.Key, Vector: vector.AsBytes(row.Vector), Version: row.Version}
 		if spooled[index].Attributes, err = attributes.EncodeMap(row.Attributes); err != nil {
 			return err
 		}
@@ -78,7 +79,7 @@ func (s *spool) replayRows(handleRows rowsHandler) error {
 			if err != nil {
 				return err
 			}
-			rows[index] = client.Row{Key: row.Key, Vector: vector.AsFloats(row.Vector), Attributes: values}
+			rows[index] = client.Row{Key: row.Key, Vector: vector.AsFloats(row.Vector), Attributes: values, Version: row.Version}
 		}
 		if err := handleRows(rows); err != nil {
 			return err

@@ -15,7 +15,7 @@ import (
 func TestExportedArrowBatchesHaveChecksums(t *testing.T) {
 	row := client.Row{Key: "beach", Vector: []float32{0.25, 0.7}, Attributes: map[string]any{"licence": "editorial"}}
 	var content bytes.Buffer
-	writer, err := NewWriter(&content, "a.arrow", len(row.Vector))
+	writer, err := NewWriter(&content, "a.arrow", len(row.Vector), false)
 	require.NoError(t, err)
 	require.NoError(t, writer.WriteRows([]client.Row{row}))
 	require.NoError(t, writer.Close())

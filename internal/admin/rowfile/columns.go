@@ -14,13 +14,19 @@ import (
 )
 
 // ReadOptions maps the columns of a file, or the members of its JSON objects, to rows. Every column
-// other than the key and the vector is an attribute, and a column named "attributes" holds several.
+// other than the key, the vector and the version is an attribute, and a column named "attributes" holds several.
 type ReadOptions struct {
 	// KeyColumn must exist if it is set. Otherwise the file may lack keys, and a row's key is then its index.
 	KeyColumn string
 	// HasNoKeyColumn makes every column but the vector an attribute.
 	HasNoKeyColumn bool
 	VectorColumn   string
+	// VersionColumn must hold a version for every row if it is set. Otherwise see selectVersionColumn.
+	VersionColumn string
+	// HasNoVersionColumn makes a column named "version" an attribute in every file.
+	HasNoVersionColumn bool
+	// AcceptsVersions is set if the rows go to a collection that can have versions.
+	AcceptsVersions bool
 	// VectorBytes is empty, or the vector type whose little-endian bytes the vector column holds.
 	VectorBytes    string
 	IgnoredColumns []string
@@ -86,6 +92,9 @@ func (o ReadOptions) setColumn(row *client.Row, column string, value any) (err e
 	case o.isKey(column):
 		row.Key, err = formatKey(value)
 		return err
+	case o.isVersion(column):
+		row.Version, err = parseVersion(value)
+		return err
 	case column == attributesColumn:
 		return addAttributeObject(row, value)
 	default:
@@ -111,7 +120,7 @@ func (o ReadOptions) selectPartitionValues(fileColumns []string) map[string]any 
 	for column, value := range o.partitionValues {
 		switch {
 		case o.isIgnored(column) || slices.Contains(fileColumns, column):
-		case o.isKey(column):
+		case o.isKey(column) || o.isVersion(column):
 			values[column] = value.text
 		case value.isLocalTime:
 			values[column] = localTime(fmt.Sprint(value.text))

@@ -137,6 +137,9 @@ func (f dataFile) readFileRows(ctx context.Context, options ReadOptions, handleR
 					return fmt.Errorf("%s: %w", row.Location, err)
 				}
 			}
+			if options.VersionColumn != "" && row.Version == 0 {
+				return fmt.Errorf("%s: the row has no version in the column %q of --version-column", row.Location, options.VersionColumn)
+			}
 			row.Location.File = f.name
 			return handleRow(row)
 		})

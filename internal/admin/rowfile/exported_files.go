@@ -40,6 +40,10 @@ type tableColumn struct {
 
 var exportColumns = []tableColumn{{KeyColumn, true}, {VectorColumn, true}, {attributesColumn, true}}
 
+func areExportColumns(columns []tableColumn) bool {
+	return slices.Equal(columns, exportColumns) || slices.Equal(columns, append(slices.Clip(exportColumns), tableColumn{versionColumn, false}))
+}
+
 func listArrowColumns(schema *arrow.Schema) (columns []tableColumn) {
 	for _, field := range schema.Fields() {
 		columns = append(columns, tableColumn{field.Name, !field.Nullable})
@@ -147,7 +151,7 @@ func (f dataFile) hasExportSchema(content *io.SectionReader) bool {
 			return false
 		}
 		footer, err := decodeFooter(encoded)
-		return err == nil && strings.HasPrefix(footer.GetCreatedBy(), exportCreatorPrefix) && slices.Equal(footer.listColumns(), exportColumns)
+		return err == nil && strings.HasPrefix(footer.GetCreatedBy(), exportCreatorPrefix) && areExportColumns(footer.listColumns())
 	}
 	header := make([]byte, min(exportHeaderSize, f.size))
 	if _, err := content.ReadAt(header, 0); err != nil || !bytes.HasPrefix(header, ipc.Magic) {
@@ -159,7 +163,7 @@ func (f dataFile) hasExportSchema(content *io.SectionReader) bool {
 		return false
 	}
 	defer reader.Release()
-	return slices.Equal(listArrowColumns(reader.Schema()), exportColumns)
+	return areExportColumns(listArrowColumns(reader.Schema()))
 }
 
 // rangeReader reads parts of a file without a download. err is that of its last read.

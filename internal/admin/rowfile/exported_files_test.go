@@ -13,7 +13,7 @@ import (
 // encodeExportedRow returns a file of one row without attributes, in the format that name selects.
 func encodeExportedRow(t *testing.T, name string) string {
 	var content strings.Builder
-	writer, err := NewWriter(&content, name, 1)
+	writer, err := NewWriter(&content, name, 1, false)
 	require.NoError(t, err)
 	require.NoError(t, writer.WriteRows([]client.Row{{Key: "a", Vector: []float32{1}}}))
 	require.NoError(t, writer.Close())

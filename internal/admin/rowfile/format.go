@@ -18,7 +18,7 @@ type format struct {
 	readRows  func(source inputFile, options ReadOptions, handleRow func(Row) error) error
 	countRows func(source inputFile, options ReadOptions) (int64, error)
 	// newWriter is nil if the format is only read.
-	newWriter func(output io.Writer, dimension int) (Writer, error)
+	newWriter func(output io.Writer, dimension int, hasVersions bool) (Writer, error)
 	// isSequential formats can be compressed, and read from a pipe without a copy.
 	isSequential bool
 }
@@ -105,8 +105,9 @@ func findFileType(name string) (t fileType, err error) {
 	return t, nil
 }
 
-// NewWriter returns a Writer to output in the format that the extensions of name select.
-func NewWriter(output io.Writer, name string, dimension int) (Writer, error) {
+// NewWriter returns a Writer to output in the format that the extensions of name select. Only with hasVersions may
+// the rows have versions.
+func NewWriter(output io.Writer, name string, dimension int, hasVersions bool) (Writer, error) {
 	t, err := findFileType(name)
 	if err != nil {
 		return nil, err
@@ -116,13 +117,13 @@ func NewWriter(output io.Writer, name string, dimension int) (Writer, error) {
 	}
 	if t.compression == nil {
 		// The wrapper hides any Close method, which the Parquet library would call.
-		return t.newWriter(struct{ io.Writer }{output}, dimension)
+		return t.newWriter(struct{ io.Writer }{output}, dimension, hasVersions)
 	}
 	compressor, err := t.compression.newWriter(output)
 	if err != nil {
 		return nil, err
 	}
-	writer, err := t.newWriter(compressor, dimension)
+	writer, err := t.newWriter(compressor, dimension, hasVersions)
 	return compressedWriter{writer, compressor}, err
 }
 

@@ -54,6 +54,8 @@ func parseValue(text string) (any, error) {
 func (p *jsonParser) parseRow(line []byte, options ReadOptions) (row client.Row, err error) {
 	p.decoder.Reset(bytes.NewBuffer(replaceNaN(line)))
 	p.columns = p.columns[:0]
+	// The meaning of this column depends on the others.
+	var version any
 	err = p.readMembers(func(column string) (err error) {
 		if options.isIgnored(column) {
 			return p.decoder.SkipValue()
@@ -67,6 +69,10 @@ func (p *jsonParser) parseRow(line []byte, options ReadOptions) (row client.Row,
 		if err != nil {
 			return err
 		}
+		if column == versionColumn {
+			version = value
+			return nil
+		}
 		return options.setColumn(&row, column, value)
 	})
 	if err != nil {
@@ -74,6 +80,14 @@ func (p *jsonParser) parseRow(line []byte, options ReadOptions) (row client.Row,
 	}
 	if err := p.checkEnd(); err != nil {
 		return row, fmt.Errorf("%w; expected LF or CRLF after each object", err)
+	}
+	if slices.Contains(p.columns, versionColumn) && !options.isVector(versionColumn) {
+		if options, err = options.selectVersionColumn(p.columns); err != nil {
+			return row, err
+		}
+		if err := options.setColumn(&row, versionColumn, version); err != nil {
+			return row, fmt.Errorf("%q: %w", versionColumn, err)
+		}
 	}
 	if err := options.checkColumns(p.columns, nil); err != nil || len(options.partitionValues) == 0 {
 		return row, err

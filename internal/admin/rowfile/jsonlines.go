@@ -161,7 +161,7 @@ type jsonLinesWriter struct {
 	buffers []bytes.Buffer
 }
 
-func newJSONLinesWriter(output io.Writer, _ int) (Writer, error) {
+func newJSONLinesWriter(output io.Writer, _ int, _ bool) (Writer, error) {
 	return jsonLinesWriter{output, make([]bytes.Buffer, runtime.GOMAXPROCS(0))}, nil
 }
 
@@ -181,6 +181,12 @@ func (w jsonLinesWriter) WriteRows(rows []client.Row) error {
 // exportLinePrefix begins each exported line. Its space, with none after the colon, tells an export from the files of other writers.
 const exportLinePrefix = `{ "key":"`
 
+// versionedLine has attributes even if they are empty, by which an import recognizes the version.
+type versionedLine struct {
+	client.Row
+	Attributes map[string]any `json:"attributes"`
+}
+
 func formatLines(output *bytes.Buffer, rows []client.Row) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
@@ -188,7 +194,11 @@ func formatLines(output *bytes.Buffer, rows []client.Row) error {
 		row.Attributes = formatAttributes(row.Attributes)
 		lineOffset := output.Len()
 		output.WriteByte(' ')
-		if err := encoder.Encode(row); err != nil {
+		var line any = row
+		if row.Version != 0 {
+			line = versionedLine{row, row.Attributes}
+		}
+		if err := encoder.Encode(line); err != nil {
 			return err
 		}
 		copy(output.Bytes()[lineOffset:], "{ ")

@@ -117,7 +117,7 @@ func verifyExportColumns(footer parquetFooter) error {
 		defer reader.Release()
 		arrowColumns = listArrowColumns(reader.Schema())
 	}
-	if slices.Equal(arrowColumns, exportColumns) && !slices.Equal(footer.listColumns(), exportColumns) {
+	if areExportColumns(arrowColumns) && !slices.Equal(footer.listColumns(), arrowColumns) {
 		return errors.New("the file is corrupt: the Parquet schema in its footer has other columns than the Arrow schema")
 	}
 	return nil

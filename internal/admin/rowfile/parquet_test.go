@@ -46,7 +46,7 @@ func TestParquetPageAboveTheLibraryLimitIsRead(t *testing.T) {
 func TestExportedParquetPagesHaveChecksums(t *testing.T) {
 	const dimension = 1024
 	var file bytes.Buffer
-	writer, err := NewWriter(&file, ".parquet", dimension)
+	writer, err := NewWriter(&file, ".parquet", dimension, false)
 	require.NoError(t, err)
 	// The rows fill more than one row group.
 	rows := make([]client.Row, maxBatchSize/(4*dimension)+10)
@@ -104,7 +104,7 @@ func TestPartitionHasTheTypeThatPandasRecords(t *testing.T) {
 
 func TestCorruptSchemaOfAnExportIsRefused(t *testing.T) {
 	var file bytes.Buffer
-	writer, err := NewWriter(&file, "rows.parquet", 1)
+	writer, err := NewWriter(&file, "rows.parquet", 1, false)
 	require.NoError(t, err)
 	expected := []client.Row{{Key: "a", Vector: []float32{1}, Attributes: map[string]any{"title": "b"}}}
 	require.NoError(t, writer.WriteRows(expected))

@@ -12,6 +12,7 @@ const (
 	KeyColumn        = "key"
 	VectorColumn     = "vector"
 	attributesColumn = "attributes"
+	versionColumn    = "version"
 )
 
 // Row is a row with its origin.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -28,7 +29,7 @@ func readContent(t require.TestingT, path, content string, options ReadOptions) 
 
 func encodeRows(t require.TestingT, path string, dimension int, rows []client.Row) string {
 	var content bytes.Buffer
-	writer, err := NewWriter(&content, path, dimension)
+	writer, err := NewWriter(&content, path, dimension, slices.ContainsFunc(rows, func(row client.Row) bool { return row.Version != 0 }))
 	require.NoError(t, err)
 	require.NoError(t, writer.WriteRows(rows))
 	require.NoError(t, writer.Close())
@@ -52,7 +53,7 @@ func TestRowsRoundTripExactly(t *testing.T) {
 	values := rapid.OneOf(scalars, rapid.Custom(func(t *rapid.T) any {
 		return map[string]any{"object": rapid.MapOfN(rapid.String(), scalars, 1, 3).Draw(t, "object"), "list": []any{true, scalars.Draw(t, "element")}}
 	}))
-	names := rapid.OneOf(rapid.String(), rapid.SampledFrom([]string{KeyColumn, VectorColumn, attributesColumn}))
+	names := rapid.OneOf(rapid.String(), rapid.SampledFrom([]string{KeyColumn, VectorColumn, attributesColumn, versionColumn}))
 	for _, name := range []string{"rows.jsonl", "rows.parquet", "rows.arrow"} {
 		path := filepath.Join(t.TempDir(), name)
 		t.Run(name, rapid.MakeCheck(func(t *rapid.T) {
@@ -62,6 +63,7 @@ func TestRowsRoundTripExactly(t *testing.T) {
 					Key:        rapid.StringN(1, -1, -1).Draw(t, "key"),
 					Vector:     rapid.SliceOfN(rapid.Float32(), dimension, dimension).Draw(t, "vector"),
 					Attributes: rapid.MapOf(names, values).Draw(t, "attributes"),
+					Version:    rapid.OneOf(rapid.Just[uint64](0), rapid.Uint64()).Draw(t, "version"),
 				}
 			})).Draw(t, "rows")
 			rows, err := readContent(t, path, encodeRows(t, path, dimension, expected), ReadOptions{})

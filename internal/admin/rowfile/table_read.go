@@ -72,6 +72,10 @@ func newRowDecoder(t table, options ReadOptions) (rowDecoder, error) {
 		}
 		d.names, d.indexes = append(d.names, field.Name), append(d.indexes, index)
 	}
+	options, err := options.selectVersionColumn(d.names)
+	if d.options = options; err != nil {
+		return d, err
+	}
 	if err := rejectPeriods(t.schema, options); err != nil {
 		return d, err
 	}

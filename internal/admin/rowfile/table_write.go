@@ -30,16 +30,20 @@ type tableWriter struct {
 	bufferedSize int
 }
 
-func newTableSchema(dimension int) *arrow.Schema {
-	return arrow.NewSchema([]arrow.Field{
+func newTableSchema(dimension int, hasVersions bool) *arrow.Schema {
+	fields := []arrow.Field{
 		{Name: KeyColumn, Type: arrow.BinaryTypes.String},
 		{Name: VectorColumn, Type: arrow.FixedSizeListOf(int32(dimension), arrow.PrimitiveTypes.Float32)},
 		{Name: attributesColumn, Type: arrow.BinaryTypes.String},
-	}, nil)
+	}
+	if hasVersions {
+		fields = append(fields, arrow.Field{Name: versionColumn, Type: arrow.PrimitiveTypes.Uint64, Nullable: true})
+	}
+	return arrow.NewSchema(fields, nil)
 }
 
-func newArrowWriter(output io.Writer, dimension int) (Writer, error) {
-	schema := newTableSchema(dimension)
+func newArrowWriter(output io.Writer, dimension int, hasVersions bool) (Writer, error) {
+	schema := newTableSchema(dimension, hasVersions)
 	writer, err := ipc.NewFileWriter(output, ipc.WithSchema(schema))
 	return &tableWriter{output: batchChecksumWriter{writer}, builder: array.NewRecordBuilder(memory.DefaultAllocator, schema)}, err
 }
@@ -48,8 +52,8 @@ func newArrowWriter(output io.Writer, dimension int) (Writer, error) {
 // of that size and never flushes it, so any excess would put part of it between the pages, where pageChecksumWriter expects none.
 const maxStatisticSize = 512
 
-func newParquetWriter(output io.Writer, dimension int) (Writer, error) {
-	schema := newTableSchema(dimension)
+func newParquetWriter(output io.Writer, dimension int, hasVersions bool) (Writer, error) {
+	schema := newTableSchema(dimension, hasVersions)
 	// Embeddings neither repeat nor compress.
 	properties := parquet.NewWriterProperties(parquet.WithDictionaryDefault(false), parquet.WithMaxStatsSize(maxStatisticSize),
 		parquet.WithCompressionFor(KeyColumn, compress.Codecs.Snappy), parquet.WithCompressionFor(attributesColumn, compress.Codecs.Snappy))
@@ -70,6 +74,9 @@ func (w *tableWriter) WriteRows(rows []client.Row) error {
 		vectors.Append(true)
 		vectors.ValueBuilder().(*array.Float32Builder).AppendValues(row.Vector, nil)
 		attributes.BinaryBuilder.Append(text)
+		if w.builder.Schema().HasField(versionColumn) {
+			w.builder.Field(3).(*array.Uint64Builder).AppendValues([]uint64{row.Version}, []bool{row.Version != 0})
+		}
 		if w.bufferedSize += len(row.Key) + 4*len(row.Vector) + len(text); w.bufferedSize >= maxBatchSize {
 			if err := w.writeBatch(); err != nil {
 				return err
