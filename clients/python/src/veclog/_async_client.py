@@ -8,7 +8,7 @@ import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import Self, TypeVar, Unpack, cast
+from typing import Self, SupportsIndex, TypeVar, Unpack, cast
 
 import grpc
 from google.protobuf.message import Message
@@ -259,6 +259,7 @@ class AsyncClient:
         vectors: ArrayLike,
         attributes: Iterable[Mapping[str, object] | None] | None = None,
         *,
+        versions: Iterable[SupportsIndex | None] | None = None,
         condition: str | None = None,
         must_exist: bool = False,
         request_id: str = "",
@@ -273,6 +274,8 @@ class AsyncClient:
             keys: One string for each row. If a key repeats, its last row wins.
             vectors: Real numbers with shape (row_count, dimension). They are rounded to the collection's vector type.
             attributes: For each row, None or a mapping to strings, numbers, booleans, times, lists and mappings.
+            versions: For each row, None or an integer above 0. A row is skipped unless its version exceeds that of
+                its key, live or deleted. A row without one keeps the key's. It requires a tombstone retention.
             condition: A CEL expression over the stored `attributes` and the written `new`. An existing row for
                 which it is not true is kept, and listed in the result's skipped_keys.
             must_exist: Also skip the rows whose key is absent.
@@ -288,6 +291,7 @@ class AsyncClient:
             raise InvalidArgumentError(
                 f"attributes has {len(attribute_list)} elements, expected one for each of {len(key_list)} keys"
             )
+        version_list = conversion.convert_versions(versions, len(key_list))
         max_row_count = _MAX_REQUEST_ROW_COUNT_WITH_ATTRIBUTES if attribute_list else _MAX_REQUEST_ROW_COUNT
         return await self._writer.write_rows(
             collection,
@@ -296,7 +300,10 @@ class AsyncClient:
             expected_id,
             min(max_row_count, 1 + _MAX_REQUEST_COMPONENT_COUNT // max(1, matrix.shape[1])),
             lambda rows, vector_type: (
-                conversion.build_insert_request(key_list[rows], attribute_list[rows], must_exist),
+                conversion.set_versions(
+                    conversion.build_insert_request(key_list[rows], attribute_list[rows], must_exist),
+                    version_list[rows],
+                ),
                 encode_packed_vectors(matrix[rows], vector_type),
             ),
             condition,
@@ -309,6 +316,7 @@ class AsyncClient:
         set: Mapping[str, object] | Iterable[Mapping[str, object] | None] | None = None,
         *,
         remove: Iterable[str] = (),
+        versions: Iterable[SupportsIndex | None] | None = None,
         condition: str | None = None,
         request_id: str = "",
         expected_id: str = "",
@@ -320,25 +328,32 @@ class AsyncClient:
             keys: The rows to change. Absent ones are listed in the result's skipped_keys.
             set: The attributes to add or replace: one mapping for all rows, or one for each. None or NaN removes one.
             remove: The names of the attributes to remove from all rows.
+            versions: As for insert.
             condition: A CEL expression over the stored `attributes` and the merged `new`. Other rows are skipped.
             request_id: As for insert.
             expected_id: As for insert.
         """
         if set is None or isinstance(set, Mapping):
-            key_list = conversion.convert_strings("keys", keys)
+            key_list = conversion.convert_ordered_keys(keys, None if versions is None else "versions")
             values = [cast(Mapping[str, object] | None, set)] * len(key_list)
         else:
             key_list, values = conversion.convert_ordered_keys(keys, "set"), list(set)
         if len(values) != len(key_list):
             raise InvalidArgumentError(f"set has {len(values)} elements, expected one for each of {len(key_list)} keys")
         removed_names = conversion.convert_strings("remove", remove)
+        version_list = conversion.convert_versions(versions, len(key_list))
         return await self._writer.write_rows(
             collection,
             key_list,
             request_id,
             expected_id,
             _MAX_REQUEST_ROW_COUNT_WITH_ATTRIBUTES,
-            lambda rows, _: (conversion.build_update_request(key_list[rows], values[rows], removed_names), ()),
+            lambda rows, _: (
+                conversion.set_versions(
+                    conversion.build_update_request(key_list[rows], values[rows], removed_names), version_list[rows]
+                ),
+                (),
+            ),
             condition,
         )
 
@@ -348,6 +363,7 @@ class AsyncClient:
         keys: Iterable[str] | None = None,
         *,
         filter: str | None = None,
+        versions: Iterable[SupportsIndex] | None = None,
         condition: str | None = None,
         request_id: str = "",
         expected_id: str = "",
@@ -357,21 +373,26 @@ class AsyncClient:
         Deleting a missing key succeeds. With keys, a row is skipped unless the CEL expression condition is true for
         its `attributes`. With filter, the result has a deleted_count, and the timeout is at least 60 s. Once a call
         with a filter has succeeded, a resend with the same request_id deletes nothing.
+
+        versions has one integer for each key, as in insert. It is stored even if the key is absent.
         """
-        if keys is None and filter and not condition:
+        if keys is None and filter and not condition and versions is None:
             return await self._writer.delete_matches(collection, filter, request_id, expected_id)
         if keys is None or filter is not None:
             raise InvalidArgumentError(
-                f"filter is {filter!r}, expected either keys, or a non-empty filter and no condition"
+                f"filter is {filter!r}, expected either keys, or a non-empty filter and no condition or versions"
             )
-        key_list = conversion.convert_strings("keys", keys)
+        key_list = conversion.convert_ordered_keys(keys, None if versions is None else "versions")
+        version_list = conversion.convert_versions(versions, len(key_list))
+        if None in version_list:
+            raise InvalidArgumentError(f"versions[{version_list.index(None)}] is None, expected an integer above 0")
         return await self._writer.write_rows(
             collection,
             key_list,
             request_id,
             expected_id,
             _MAX_REQUEST_ROW_COUNT_WITH_ATTRIBUTES if condition else _MAX_REQUEST_ROW_COUNT,
-            lambda rows, _: (api.DeleteRequest(keys=key_list[rows]), ()),
+            lambda rows, _: (api.DeleteRequest(keys=key_list[rows], versions=cast(list[int], version_list[rows])), ()),
             condition,
         )
 
@@ -442,7 +463,10 @@ class AsyncClient:
         def decode_rows() -> list[GetResult]:
             found_keys = [row.key for row in response.rows]
             attributes = [decode_attributes(row) for row in response.rows]
-            return [GetResult(found_keys, extract_vectors(response.rows), attributes, response.position)]
+            versions = [row.version or None for row in response.rows]
+            return [
+                GetResult(found_keys, extract_vectors(response.rows), attributes, response.position, versions=versions)
+            ]
 
         return (await self._decode_results(collection, response.position, len(response.rows), decode_rows))[0]
 

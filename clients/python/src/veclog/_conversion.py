@@ -1,9 +1,11 @@
 """Conversion between Python values and protobuf messages."""
 
+import numbers
+import operator
 import reprlib
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC
-from typing import cast
+from typing import SupportsIndex, TypeVar, cast
 
 import numpy as np
 from google.protobuf.any_pb2 import Any
@@ -14,6 +16,8 @@ from ._attributes import encode_attributes
 from ._errors import InvalidArgumentError
 from ._types import Collection, Index, IndexState, Metric, RecallMeasurement, Snapshot, SnapshotKind, VectorType
 from ._vectors import WIRE_FLOAT
+
+RowRequest = TypeVar("RowRequest", api.InsertRequest, api.UpdateRequest)
 
 
 def convert_strings(name: str, values: Iterable[str]) -> list[str]:
@@ -30,11 +34,38 @@ def convert_strings(name: str, values: Iterable[str]) -> list[str]:
     return strings
 
 
-def convert_ordered_keys(keys: Iterable[str], other_name: str) -> list[str]:
-    """Return the keys that belong to the elements of the argument other_name."""
-    if isinstance(keys, set | frozenset):
+def convert_ordered_keys(keys: Iterable[str], other_name: str | None) -> list[str]:
+    """Return the keys that belong to the elements of the argument other_name, if there is one."""
+    if other_name and isinstance(keys, set | frozenset):
         raise InvalidArgumentError(f"keys is a set, which has no order; expected a list in the order of {other_name}")
     return convert_strings("keys", keys)
+
+
+def convert_versions(versions: Iterable[SupportsIndex | None] | None, key_count: int) -> list[int | None]:
+    """Return no element or one for each key. A float is rejected, because it may have lost digits."""
+    if versions is None:
+        return []
+    if not isinstance(versions, Iterable) or isinstance(versions, str | bytes | set | frozenset | Mapping):
+        raise InvalidArgumentError(f"versions is {reprlib.repr(versions)}, expected a list in the order of keys")
+    converted: list[int | None] = []
+    for index, value in enumerate(versions):
+        is_integer = isinstance(value, numbers.Integral) and not isinstance(value, bool)
+        if value is not None and not (is_integer and 0 < operator.index(value) < 2**64):
+            raise InvalidArgumentError(
+                f"versions[{index}] is {reprlib.repr(value)}, expected an integer from 1 to 2**64 - 1"
+            )
+        converted.append(None if value is None else operator.index(value))
+    if len(converted) != key_count:
+        raise InvalidArgumentError(f"versions has {len(converted)} elements, expected one for each of {key_count} keys")
+    return converted
+
+
+def set_versions(request: RowRequest, versions: Sequence[int | None]) -> RowRequest:
+    """Set the versions of the rows of request, and return it. versions is empty or has one element for each row."""
+    for index, version in enumerate(versions):
+        if version is not None:
+            request.rows[index].version = version
+    return request
 
 
 def _is_encodable(text: str) -> bool:

@@ -24,16 +24,18 @@ class ScanResult(GetResult):
     next_cursor: str
 
     def to_arrow(self) -> "pyarrow.Table":
-        """Return a table with the columns key, vector (if it was included) and one for each top-level attribute.
+        """Return a table with the columns key, vector (if included), version (if a row has one) and each attribute.
 
-        An attribute named key or vector gets the prefix "attributes.". One whose values have no common Arrow type
-        becomes JSON text. It needs pyarrow.
+        An attribute with the name of such a column gets the prefix "attributes.". One whose values have no common
+        Arrow type becomes JSON text. It needs pyarrow.
         """
         import pyarrow as pa
 
         columns = {"key": pa.array(self.keys, pa.string())}
         if dimension := self.vectors.shape[1]:
             columns["vector"] = pa.FixedSizeListArray.from_arrays(self.vectors.reshape(-1), dimension)
+        if any(self.versions):
+            columns["version"] = pa.array(self.versions, pa.uint64())
         for name, values in self._collect_attributes().items():
             columns[name] = _build_arrow_column(values)
         return pa.table(columns)
@@ -45,6 +47,8 @@ class ScanResult(GetResult):
         columns = {"key": pd.Series(self.keys, dtype=str)}
         if self.vectors.shape[1]:
             columns["vector"] = pd.Series(list(self.vectors), dtype=object)
+        if any(self.versions):
+            columns["version"] = pd.Series(self.versions, dtype="UInt64")
         for name, values in self._collect_attributes().items():
             # pandas would round an exact integer to a float beside a missing value.
             types = set(map(type, values))
@@ -53,10 +57,11 @@ class ScanResult(GetResult):
 
     def _collect_attributes(self) -> dict[str, list[Any]]:
         names = set[str]().union(*self.attributes)
+        reserved_names = ("key", "vector", "version") if any(self.versions) else ("key", "vector")
         columns = {}
         for name in sorted(names):
             column_name = name
-            while column_name in ("key", "vector") or (column_name != name and column_name in names):
+            while column_name in reserved_names or (column_name != name and column_name in names):
                 column_name = f"attributes.{column_name}"
             columns[column_name] = [row.get(name) for row in self.attributes]
         return columns
@@ -106,7 +111,8 @@ def decode_page(response: api.ScanResponse, include_vector: bool) -> ScanResult:
     # The hook is Python code, in which the parser can release the interpreter lock.
     attributes = json.loads(response.attributes_json, parse_int=_parse_integer, object_hook=lambda value: value)
     vectors = extract_vectors(rows) if include_vector else np.empty((len(rows), 0), np.float32)
-    return ScanResult(keys, vectors, attributes, response.position, response.next_cursor)
+    versions = [row.version or None for row in rows]
+    return ScanResult(keys, vectors, attributes, response.position, response.next_cursor, versions=versions)
 
 
 def concatenate_pages(pages: Sequence[ScanResult]) -> ScanResult:
@@ -120,6 +126,7 @@ def concatenate_pages(pages: Sequence[ScanResult]) -> ScanResult:
         keys=[key for page in pages for key in page.keys],
         vectors=np.concatenate([page.vectors for page in pages if page.keys] or [pages[0].vectors]),
         attributes=[row for page in pages for row in page.attributes],
+        versions=[version for page in pages for version in page.versions],
         position=encode_token(token),
         next_cursor=pages[-1].next_cursor,
     )

@@ -150,6 +150,8 @@ class GetResult:
     vectors: NDArray[np.float32]
     attributes: list[Attributes]
     position: str
+    # One element for each of keys, which is None for a row without a version.
+    versions: list[int | None] = field(default_factory=list, kw_only=True)
 
     def __len__(self) -> int:
         return len(self.keys)

@@ -371,7 +371,7 @@ class Writer:
     ) -> None:
         method = type(request).__name__.removesuffix("Request")
         # Only a successful attempt lists the skipped keys.
-        may_skip_rows = method == "Update" or request.condition or getattr(request, "must_exist", False)
+        may_skip_rows = _may_skip_rows(request)
         start = read_clocks()
         deadline, is_movable = start.monotonic + timeout, True
 
@@ -429,6 +429,12 @@ class Writer:
                     window.record_outcome(slot, None)
 
                 await self._transport.run_with_retries(run_windowed_attempt, deadline)
+
+
+def _may_skip_rows(request: WriteRequest) -> bool:
+    if isinstance(request, api.InsertRequest):
+        return bool(request.condition or request.must_exist or any(row.version for row in request.rows))
+    return isinstance(request, api.UpdateRequest) or bool(request.condition or request.versions)
 
 
 def _count_bytes(request: WriteRequest, encoded_fields: EncodedFields) -> int:
