@@ -64,6 +64,10 @@ type Shard struct {
 // CreateCollection returns once the collection accepts writes and searches. Repeating an identical
 // call succeeds; another schema under the same name fails with ErrConflict.
 func (c *Client) CreateCollection(ctx context.Context, collection Collection) (Collection, error) {
+	return c.createCollection(ctx, collection, false)
+}
+
+func (c *Client) createCollection(ctx context.Context, collection Collection, isStandby bool) (Collection, error) {
 	if err := cmp.Or(checkCount("dimension", collection.Dimension), checkCount("shard_count", collection.ShardCount),
 		checkCount("log_group_count", collection.LogGroupCount)); err != nil {
 		return Collection{}, err
@@ -76,6 +80,7 @@ func (c *Client) CreateCollection(ctx context.Context, collection Collection) (C
 		ShardCount:     encodeOptionalCount(collection.ShardCount),
 		LogGroupCount:  encodeOptionalCount(collection.LogGroupCount),
 		AttributeTypes: collection.AttributeTypes,
+		IsStandby:      isStandby,
 	}
 	if collection.SealInterval != 0 {
 		request.SealInterval = durationpb.New(collection.SealInterval)

@@ -43,6 +43,11 @@ func (c *Client) DemoteCollection(ctx context.Context, name string) (WriteState,
 	return c.SetWriteState(ctx, &veclogv1.SetWriteStateRequest{Collection: name, Mode: string(Standby)})
 }
 
+// CreateStandby is CreateCollection for `veclog mirror`. A new collection refuses every write until a SetWriteState call.
+func (c *Client) CreateStandby(ctx context.Context, collection Collection) (Collection, error) {
+	return c.createCollection(ctx, collection, true)
+}
+
 // SetWriteState is the general form of PromoteCollection and DemoteCollection, which `veclog mirror` uses.
 func (c *Client) SetWriteState(ctx context.Context, request *veclogv1.SetWriteStateRequest) (WriteState, error) {
 	response, err := invokeChange(ctx, c, veclogv1.VeclogClient.SetWriteState, request)

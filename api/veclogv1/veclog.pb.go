@@ -2255,8 +2255,10 @@ type CreateCollectionRequest struct {
 	AttributeTypes map[string]string `protobuf:"bytes,13,rep,name=attribute_types,json=attributeTypes,proto3" json:"attribute_types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For how long the key and version of a delete are kept: 1 s to 100 years; default none. Versions and Changes require it.
 	TombstoneRetention *durationpb.Duration `protobuf:"bytes,20,opt,name=tombstone_retention,json=tombstoneRetention,proto3" json:"tombstone_retention,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For `veclog mirror`: a new collection refuses every write until a SetWriteState call.
+	IsStandby     bool `protobuf:"varint,30,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateCollectionRequest) Reset() {
@@ -2350,6 +2352,13 @@ func (x *CreateCollectionRequest) GetTombstoneRetention() *durationpb.Duration {
 		return x.TombstoneRetention
 	}
 	return nil
+}
+
+func (x *CreateCollectionRequest) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
 }
 
 type SetTombstoneRetentionRequest struct {
@@ -8825,7 +8834,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x13tombstone_retention\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x12tombstoneRetention\x1aA\n" +
 	"\x13AttributeTypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xab\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xca\x04\n" +
 	"\x17CreateCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tdimension\x18\x02 \x01(\rR\tdimension\x12\x16\n" +
@@ -8837,7 +8846,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vvector_type\x18\f \x01(\tR\n" +
 	"vectorType\x12_\n" +
 	"\x0fattribute_types\x18\r \x03(\v26.veclog.v1.CreateCollectionRequest.AttributeTypesEntryR\x0eattributeTypes\x12J\n" +
-	"\x13tombstone_retention\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x12tombstoneRetention\x1aA\n" +
+	"\x13tombstone_retention\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x12tombstoneRetention\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\x1e \x01(\bR\tisStandby\x1aA\n" +
 	"\x13AttributeTypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +

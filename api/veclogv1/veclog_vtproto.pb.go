@@ -792,6 +792,7 @@ func (m *CreateCollectionRequest) CloneVT() *CreateCollectionRequest {
 	r.SealInterval = (*durationpb.Duration)((*durationpb1.Duration)(m.SealInterval).CloneVT())
 	r.VectorType = m.VectorType
 	r.TombstoneRetention = (*durationpb.Duration)((*durationpb1.Duration)(m.TombstoneRetention).CloneVT())
+	r.IsStandby = m.IsStandby
 	if rhs := m.ShardCount; rhs != nil {
 		tmpVal := *rhs
 		r.ShardCount = &tmpVal
@@ -3954,6 +3955,9 @@ func (this *CreateCollectionRequest) EqualVT(that *CreateCollectionRequest) bool
 		}
 	}
 	if !(*durationpb1.Duration)(this.TombstoneRetention).EqualVT((*durationpb1.Duration)(that.TombstoneRetention)) {
+		return false
+	}
+	if this.IsStandby != that.IsStandby {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -9094,6 +9098,18 @@ func (m *CreateCollectionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStandby {
+		i--
+		if m.IsStandby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.TombstoneRetention != nil {
 		size, err := (*durationpb1.Duration)(m.TombstoneRetention).MarshalToSizedBufferVT(dAtA[:i])
@@ -15656,6 +15672,9 @@ func (m *CreateCollectionRequest) SizeVT() (n int) {
 	if m.TombstoneRetention != nil {
 		l = (*durationpb1.Duration)(m.TombstoneRetention).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsStandby {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23430,6 +23449,26 @@ func (m *CreateCollectionRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -44104,6 +44143,26 @@ func (m *CreateCollectionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

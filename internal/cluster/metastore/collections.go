@@ -28,7 +28,16 @@ func (a Admission) admitSchema(catalog *CatalogState, schema *metapb.Collection)
 // per shard. If a collection has the name, it returns that one when dimension, metric, vector type, shard count, seal interval
 // and declarations are equal, and so is its initial or current tombstone retention. Otherwise, and for the name of an alias, it returns ErrConflict. If the name belongs to a dropped
 // collection, it waits until that is freed.
-func (c *Catalog) CreateCollection(ctx context.Context, schema *metapb.Collection, admission Admission) (stored *metapb.Collection, err error) {
+func (c *Catalog) CreateCollection(ctx context.Context, schema *metapb.Collection, admission Admission) (*metapb.Collection, error) {
+	return c.createCollection(ctx, schema, admission, false)
+}
+
+// CreateStandby is CreateCollection, but a new collection has the pending write state of a standby. It requires feature version 5.
+func (c *Catalog) CreateStandby(ctx context.Context, schema *metapb.Collection, admission Admission) (*metapb.Collection, error) {
+	return c.createCollection(ctx, schema, admission, true)
+}
+
+func (c *Catalog) createCollection(ctx context.Context, schema *metapb.Collection, admission Admission, isStandby bool) (stored *metapb.Collection, err error) {
 	id := NewCollectionID()
 	resultID, err := c.commitCall(ctx, func(next *change) error {
 		if next.resultID = id; next.readState.Collections[id] != nil || next.readState.Dropped[id] {
@@ -57,6 +66,9 @@ func (c *Catalog) CreateCollection(ctx context.Context, schema *metapb.Collectio
 			stored.LogGroupCount = stored.ShardCount
 		}
 		next.putMessage(collectionPrefix+schema.Name, stored)
+		if isStandby {
+			next.putPendingWriteState(id, &metapb.WriteState{Mode: metapb.WriteState_MODE_STANDBY})
+		}
 		return nil
 	})
 	if err != nil {

@@ -39,9 +39,8 @@ func (c *Catalog) SetWriteState(ctx context.Context, request WriteStateChange) (
 				return err
 			}
 		}
-		stored.Epoch, stored.IsPending = uint64(state.Revision)+1, true
+		next.putPendingWriteState(id, stored)
 		next.resultID = stored.Epoch
-		next.putMessage(formatCollectionKey(writeStatePrefix, id), stored)
 		if current.GetMode() != stored.Mode || current.GetPeerId() != stored.PeerId {
 			next.deleteKey(formatCollectionKey(mirrorCheckpointPrefix, id))
 		}
@@ -51,6 +50,12 @@ func (c *Catalog) SetWriteState(ctx context.Context, request WriteStateChange) (
 		return c.commitAliasChange(ctx, request.Alias, request.Publish, decide)
 	}
 	return c.commitCall(ctx, decide)
+}
+
+// putPendingWriteState sets the epoch of state.
+func (c *change) putPendingWriteState(collectionID uint64, state *metapb.WriteState) {
+	state.Epoch, state.IsPending = uint64(c.readState.Revision)+1, true
+	c.putMessage(formatCollectionKey(writeStatePrefix, collectionID), state)
 }
 
 // CompleteWriteState records that every log group has the fence of epoch. It returns ErrConflict if the collection has a later one.

@@ -35,6 +35,15 @@ func (c *CollectionCache) IsWritable(target *Collection) bool {
 	return c.catalog.GetState().WriteStates[target.Schema.Id].GetMode() == metapb.WriteState_MODE_WRITABLE
 }
 
+// CheckNotPendingStandby returns a retryable error while target is a standby whose logs may lack their fence. Every gateway that
+// knows a collection which was created as a standby also knows that state, so the collection never accepts a client's write.
+func (c *CollectionCache) CheckNotPendingStandby(target *Collection) error {
+	if stored := c.catalog.GetState().WriteStates[target.Schema.Id]; stored.GetMode() == metapb.WriteState_MODE_STANDBY && stored.IsPending {
+		return apierror.New(codes.Unavailable, "collection %q is becoming a standby, which accepts only the writes of its mirror", target.Schema.Name)
+	}
+	return nil
+}
+
 // WaitForFence delays a write while the log groups of target commit a fence. They do so at slightly different times, and a
 // request that commits in only some of them cannot move to the successor. The logs alone decide whether a write is accepted.
 func (c *CollectionCache) WaitForFence(ctx context.Context, target *Collection) {

@@ -85,6 +85,10 @@ func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection,
 	if err := validateTombstoneRetention("tombstone_retention", request.TombstoneRetention); err != nil {
 		return nil, err
 	}
+	// The retention also requires the feature version of a write state.
+	if request.IsStandby && request.TombstoneRetention.AsDuration() == 0 {
+		return nil, apierror.NewInvalid("is_standby: value is true, which requires a tombstone_retention")
+	}
 	declarations, err := buildDeclarations(request.AttributeTypes)
 	if err != nil {
 		return nil, err
@@ -114,7 +118,7 @@ func (a *administrator) createCollection(ctx context.Context, request *veclogv1.
 	if request.LogGroupCount == nil {
 		schema.LogGroupCount = 0
 	}
-	if schema, err = a.storeSchema(ctx, schema); err != nil {
+	if schema, err = a.storeSchema(ctx, schema, request.IsStandby); err != nil {
 		return nil, err
 	}
 	// A strong count succeeds once every shard has a log leader and a serving query replica.
@@ -126,7 +130,7 @@ func (a *administrator) createCollection(ctx context.Context, request *veclogv1.
 }
 
 // storeSchema runs for one create at a time, because concurrent transactions would only make each other repeat.
-func (a *administrator) storeSchema(ctx context.Context, schema *metapb.Collection) (*metapb.Collection, error) {
+func (a *administrator) storeSchema(ctx context.Context, schema *metapb.Collection, isStandby bool) (*metapb.Collection, error) {
 	if err := a.createPermit.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -135,7 +139,11 @@ func (a *administrator) storeSchema(ctx context.Context, schema *metapb.Collecti
 	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
 		return nil, err
 	}
-	stored, err := a.Catalog.CreateCollection(ctx, schema, admitCollection)
+	create := a.Catalog.CreateCollection
+	if isStandby {
+		create = a.SnapshotStore.CreateStandby
+	}
+	stored, err := create(ctx, schema, admitCollection)
 	return stored, convertMetadataError(err)
 }
 

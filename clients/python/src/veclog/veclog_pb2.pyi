@@ -379,7 +379,7 @@ class Collection(_message.Message):
     def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., id: _Optional[str] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ..., write_state: _Optional[_Union[WriteState, _Mapping]] = ..., tombstone_retention: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
 
 class CreateCollectionRequest(_message.Message):
-    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "log_group_count", "vector_type", "attribute_types", "tombstone_retention")
+    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "log_group_count", "vector_type", "attribute_types", "tombstone_retention", "is_standby")
     class AttributeTypesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -396,6 +396,7 @@ class CreateCollectionRequest(_message.Message):
     VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTE_TYPES_FIELD_NUMBER: _ClassVar[int]
     TOMBSTONE_RETENTION_FIELD_NUMBER: _ClassVar[int]
+    IS_STANDBY_FIELD_NUMBER: _ClassVar[int]
     name: str
     dimension: int
     metric: str
@@ -405,7 +406,8 @@ class CreateCollectionRequest(_message.Message):
     vector_type: str
     attribute_types: _containers.ScalarMap[str, str]
     tombstone_retention: _duration_pb2.Duration
-    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ..., tombstone_retention: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+    is_standby: bool
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ..., tombstone_retention: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., is_standby: bool = ...) -> None: ...
 
 class SetTombstoneRetentionRequest(_message.Message):
     __slots__ = ("collection", "retention", "expected_id")
