@@ -47,8 +47,9 @@ The last two columns need a new format, and the last row a stored covariance, wh
 
 **A mistake:** the first version computed the best magnification from the query's own list. That list is often a wide one of images of text, so half of the queries got none.
 
-**Another:** it applied only under `cosine`, and `bench recall` then showed no gain at all, because it uses `l2`. Under `l2`, the estimate of a shorter row would be too high. A node therefore samples 4,096 rows, and checks each row that it encodes.
-A rare short row in an index file can escape both. Targets above 0.98 do not rely on the norms, so that the gateway's correction ends such a miss.
+**Another:** it applied only under `cosine`, and `bench recall` then showed no gain at all, because it uses `l2`. Under `l2`, the estimate of a shorter row would be too high. A node therefore checks each row that it encodes, and each block of an index file says whether all its rows have a norm of 1.
+A first version sampled 4,096 rows instead of changing those files, and so could miss a rare short row. Estimating the norms from the codes was rejected on paper, because their error exceeds the differences that matter.
+Files of earlier releases lack the flag, so their collections read more vectors for such queries until the next training.
 
 `bench recall` ran on 110,000 images and two mirror sets, alternately with 362a797c, on a busy machine:
 

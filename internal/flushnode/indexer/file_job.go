@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -13,6 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
@@ -92,6 +94,7 @@ func (j *fileJob) writeFile(ctx context.Context, files indexfile.Shard, codebook
 		visitRows = func(visit func(uint64, record.Row) error) error { return j.visitKeys(ctx, visit) }
 	} else {
 		appender.encoder, appender.vectorType, appender.entrySize = codebook.NewEncoder(), vectortype.Type(c.schema.VectorType), files.EntrySize
+		appender.marksUnitRows = codebook.Space().Metric == vector.L2 && c.Catalog.GetState().FeatureVersion >= feature.Version5
 	}
 	if visitRows == nil {
 		visitRows = func(visit func(uint64, record.Row) error) error { return j.visitStoredRows(ctx, visit) }
@@ -161,6 +164,8 @@ type rowAppender struct {
 	encoder    *ivf.Encoder
 	vectorType vectortype.Type
 	entrySize  int
+	// marksUnitRows is set if the file says which rows have a norm of 1. Only searches under L2 need that.
+	marksUnitRows bool
 	// positions and vectors hold the rows that wait to be encoded.
 	positions                       []uint64
 	vectors                         []float32
@@ -171,12 +176,12 @@ func (a *rowAppender) appendRow(ctx context.Context, writer *indexfile.Writer, p
 	if row.Deleted {
 		return nil
 	}
-	if list, entry := a.sources.findEntry(ctx, position); entry != nil {
+	if list, entry, isUnitRow := a.sources.findEntry(ctx, position); entry != nil {
 		if err := a.appendPendingRows(ctx, writer); err != nil {
 			return err
 		}
 		a.copiedRowCount++
-		return writer.Append(position, list, entry)
+		return writer.Append(position, list, entry, isUnitRow)
 	}
 	if err := ctx.Err(); err != nil {
 		return err
@@ -200,12 +205,14 @@ func (a *rowAppender) appendPendingRows(ctx context.Context, writer *indexfile.W
 		return err
 	}
 	lists, entries := make([]uint32, 0, len(a.positions)), make([]byte, len(a.positions)*a.entrySize)
-	for vector := range slices.Chunk(a.vectors, len(a.vectors)/len(a.positions)) {
-		lists = append(lists, a.encoder.EncodeRow(vector, entries[len(lists)*a.entrySize:][:a.entrySize]))
+	hasUnitRows := a.marksUnitRows
+	for values := range slices.Chunk(a.vectors, len(a.vectors)/len(a.positions)) {
+		lists = append(lists, a.encoder.EncodeRow(values, entries[len(lists)*a.entrySize:][:a.entrySize]))
+		hasUnitRows = hasUnitRows && a.encoder.IsUnitRow()
 	}
 	release()
 	for index, position := range a.positions {
-		if err := writer.Append(position, lists[index], entries[index*a.entrySize:][:a.entrySize]); err != nil {
+		if err := writer.Append(position, lists[index], entries[index*a.entrySize:][:a.entrySize], hasUnitRows); err != nil {
 			return err
 		}
 	}

@@ -23,7 +23,7 @@ type sourceCursor struct {
 }
 
 // findEntry returns a nil entry if no file has position. The entry is valid until the next call.
-func (s *sourceCursor) findEntry(ctx context.Context, position uint64) (list uint32, entry []byte) {
+func (s *sourceCursor) findEntry(ctx context.Context, position uint64) (list uint32, entry []byte, isUnitRow bool) {
 	for s.file != nil || s.openNextFile(ctx, position) {
 		switch {
 		case s.block == nil || s.row == len(s.block.Positions):
@@ -36,12 +36,12 @@ func (s *sourceCursor) findEntry(ctx context.Context, position uint64) (list uin
 		case s.block.Positions[s.row] < position:
 			s.row++
 		case s.block.Positions[s.row] == position:
-			return s.block.Lists[s.row], s.block.GetEntry(s.row)
+			return s.block.Lists[s.row], s.block.GetEntry(s.row), s.block.HasUnitRows
 		default:
-			return 0, nil
+			return 0, nil, false
 		}
 	}
-	return 0, nil
+	return 0, nil, false
 }
 
 // openNextFile reports whether it opened a file whose range contains position.

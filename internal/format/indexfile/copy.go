@@ -12,7 +12,7 @@ func (s Shard) CopyFile(ctx context.Context, source Shard, sourceSegment, copied
 	return s.CreateFile(ctx, copied, func(writer *Writer) error {
 		return source.readBlocks(ctx, sourceSegment, func(block *Block) error {
 			for row, position := range block.Positions {
-				if err := writer.Append(position, block.Lists[row], block.GetEntry(row)); err != nil {
+				if err := writer.Append(position, block.Lists[row], block.GetEntry(row), block.HasUnitRows); err != nil {
 					return err
 				}
 			}

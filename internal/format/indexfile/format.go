@@ -24,6 +24,8 @@ const (
 	maxBlockRowCount = 4096
 	rowCountSize     = 8
 	checksumSize     = 8
+	// unitRowFlag is Block.HasUnitRows, in the field of the row count.
+	unitRowFlag = 1 << 63
 )
 
 // ErrCorrupt is wrapped by every error that is caused by the content of an object, not by I/O.
@@ -63,6 +65,8 @@ type Block struct {
 	Lists     []uint32
 	// Entries is row-major.
 	Entries []byte
+	// HasUnitRows is set if the vector of every row is known to have a norm of 1.
+	HasUnitRows bool
 }
 
 // GetEntry returns the entry of a row.
@@ -104,8 +108,9 @@ func NewWriter(output io.Writer, header Header) *Writer {
 	return &Writer{rowChecker: rowChecker{header: header}, output: output, digest: xxhash.New(), pending: header.encode()}
 }
 
-// Append copies one row. Positions must ascend within the segment's range.
-func (w *Writer) Append(position uint64, list uint32, entry []byte) error {
+// Append copies one row. Positions must ascend within the segment's range. isUnitRow needs feature version 5, because earlier
+// readers refuse a block with HasUnitRows.
+func (w *Writer) Append(position uint64, list uint32, entry []byte, isUnitRow bool) error {
 	if len(entry) != w.header.EntrySize {
 		return fmt.Errorf("position %d has an entry of %d bytes, expected %d", position, len(entry), w.header.EntrySize)
 	}
@@ -113,6 +118,7 @@ func (w *Writer) Append(position uint64, list uint32, entry []byte) error {
 		return err
 	}
 	b := &w.block
+	b.HasUnitRows = isUnitRow && (b.HasUnitRows || len(b.Positions) == 0)
 	b.Positions, b.Lists, b.Entries = append(b.Positions, position), append(b.Lists, list), append(b.Entries, entry...)
 	if len(b.Positions) < maxBlockRowCount {
 		return nil
@@ -121,12 +127,15 @@ func (w *Writer) Append(position uint64, list uint32, entry []byte) error {
 }
 
 func (w *Writer) writeBlock() error {
-	b := &w.block
-	data := binary.LittleEndian.AppendUint64(w.pending, uint64(len(b.Positions)))
+	b, rowCountField := &w.block, uint64(len(w.block.Positions))
+	if b.HasUnitRows {
+		rowCountField |= unitRowFlag
+	}
+	data := binary.LittleEndian.AppendUint64(w.pending, rowCountField)
 	data = append(append(append(data, arrow.GetBytes(b.Positions)...), arrow.GetBytes(b.Lists)...), b.Entries...)
 	_, _ = w.digest.Write(data)
 	data = binary.LittleEndian.AppendUint64(data, w.digest.Sum64())
-	w.block, w.pending = Block{b.Positions[:0], b.Lists[:0], b.Entries[:0]}, data[:0]
+	w.block, w.pending = Block{b.Positions[:0], b.Lists[:0], b.Entries[:0], false}, data[:0]
 	_, err := w.output.Write(data)
 	return err
 }
@@ -174,7 +183,8 @@ func (r *Reader) ReadBlock() (*Block, error) {
 		return nil, err
 	}
 	_, _ = r.digest.Write(data)
-	storedRowCount := binary.LittleEndian.Uint64(data)
+	rowCountField := binary.LittleEndian.Uint64(data)
+	storedRowCount := rowCountField &^ unitRowFlag
 	if storedRowCount > maxBlockRowCount {
 		return nil, fmt.Errorf("%w: block has %d rows, expected at most %d", ErrCorrupt, storedRowCount, maxBlockRowCount)
 	}
@@ -190,7 +200,7 @@ func (r *Reader) ReadBlock() (*Block, error) {
 	if rowCount == 0 {
 		return nil, io.EOF
 	}
-	r.block = Block{r.buffer[:rowCount], arrow.GetData[uint32](data[8*rowCount : 12*rowCount]), data[12*rowCount : bodySize]}
+	r.block = Block{r.buffer[:rowCount], arrow.GetData[uint32](data[8*rowCount : 12*rowCount]), data[12*rowCount : bodySize], rowCountField&unitRowFlag != 0}
 	for row, position := range r.block.Positions {
 		if err := r.checkRow(position, r.block.Lists[row]); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -45,7 +45,7 @@ func generateRows(rowCount int) (rows []testRow) {
 
 func appendRows(writer *Writer, rows []testRow) error {
 	for _, row := range rows {
-		if err := writer.Append(row.position, row.list, []byte(row.entry)); err != nil {
+		if err := writer.Append(row.position, row.list, []byte(row.entry), false); err != nil {
 			return err
 		}
 	}
@@ -88,6 +88,22 @@ func TestRowsSurviveARoundTrip(t *testing.T) {
 		actual, err := decodeRows(encodeRows(t, expected), testHeader)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
+	}
+}
+
+func TestBlockHasUnitRowsOnlyIfAllItsRowsDo(t *testing.T) {
+	var output bytes.Buffer
+	writer := NewWriter(&output, testHeader)
+	for index, row := range generateRows(3*maxBlockRowCount + 1) {
+		require.NoError(t, writer.Append(row.position, row.list, []byte(row.entry), index != maxBlockRowCount && index != 3*maxBlockRowCount-1))
+	}
+	require.NoError(t, writer.Close())
+	reader, err := NewReader(&output, testHeader)
+	require.NoError(t, err)
+	for _, expected := range []bool{true, false, false, true} {
+		block, err := reader.ReadBlock()
+		require.NoError(t, err)
+		require.Equal(t, expected, block.HasUnitRows)
 	}
 }
 

@@ -83,7 +83,6 @@ func (g *codebookLists) start() {
 	g.tasks.Go(g.followDrift)
 	g.tasks.Go(g.maintainCalibrations)
 	g.tasks.Go(g.maintainFit)
-	g.tasks.Go(g.sampleRowNorms)
 }
 
 func (g *codebookLists) stop() {

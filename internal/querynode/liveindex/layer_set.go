@@ -93,7 +93,7 @@ func (w *rowWriter) encodeRow(row postings.Row, storedVector []byte) {
 	w.sets[0].rowWriters.AssertReading(w.epoch)
 	vectorType := w.sets[0].collection.space.Type
 	row.List, row.Entry = w.encoders[0].encodeVector(vectorType, storedVector), w.encoders[0].entry
-	w.sets[0].rowNorms.recordRow(w.encoders[0].encoder.IsUnitRow())
+	w.sets[0].rowNorms.recordRows(w.encoders[0].encoder.IsUnitRow())
 	if w.sets[0].lists.Add(w.slot, &row); len(w.sets) == 1 || w.sets[1].codebook.KeepsEntry(w.sets[1].shared, row.List, row.Entry) {
 		return
 	}

@@ -88,11 +88,9 @@ func (c *Collection) BeginSearch(targetRecall float64, runBlocking func(func()))
 			loadEpoch := g.viewLoaders.BeginRead()
 			layers := g.getLayers()
 			buffers := layers.searchers.Get()
-			hasUnitRows := targetRecall <= maxUnitRowTargetRecall && g.rowNorms.hasOnlyUnitRows()
-			buffers.SetUnitRows(hasUnitRows)
 			buffers.runBlocking = runBlocking
 			return &Search{
-				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, metadata: metadata, isCovered: true, hasUnitRows: hasUnitRows,
+				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, metadata: metadata, isCovered: true,
 			}
 		}
 	}
@@ -115,6 +113,9 @@ func (s *Search) AddView(source *Shard, view *replica.View) {
 func (s *Search) FinishViews() (hasLists bool) {
 	s.loadEpoch.EndRead()
 	s.loadEpoch = nil
+	// Under Cosine the setting has no effect, and nodes that disagree about it must still follow each other's probe sets.
+	s.hasUnitRows = s.layers.collection.space.Metric == vector.L2 && s.layers.rowNorms.hasOnlyUnitRows()
+	s.searcher.SetUnitRows(s.hasUnitRows)
 	return s.isCovered
 }
 

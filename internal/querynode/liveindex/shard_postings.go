@@ -129,6 +129,7 @@ func (m *shardPostings) loadIndexFile(ctx context.Context, view *replica.View, s
 		writer, loadedCount := m.beginWrite(), 0
 		defer writer.endWrite()
 		defer func() { g.collection.metrics.loadedRows.Add(float64(loadedCount)) }()
+		g.rowNorms.recordRows(block.HasUnitRows)
 		for index, position := range block.Positions {
 			row, isLive := view.FindLiveRow(position)
 			if !isLive || position <= rows.start || position > rows.end {
