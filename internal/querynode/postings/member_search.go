@@ -14,7 +14,7 @@ const (
 	// memberStepSize members are rescored together, so that their cache misses overlap.
 	memberStepSize = 8
 	// Once minTieCount members with one entry, and at least TopK, have had one distance, the others with that entry count as the same vector.
-	minTieCount = minMatchCount
+	minTieCount = 1024
 )
 
 // foundGroup is a group of which a search has rescored one member, the first that is live and passes the filter.
@@ -41,7 +41,9 @@ type memberSearch struct {
 	pending   []*member
 	// rescored holds the members that are live and pass the filter. It is empty in the usual search, which has a single stage.
 	rescored []match
-	// ties is keyed by member.entryHash. It is nil until the search has rescored minTieCount members.
+	// The current stage has added rescored[stageStart:], which can repeat the members of earlier stages.
+	stageStart int
+	// ties is keyed by member.entryHash. It is nil until the stage has rescored minTieCount members.
 	ties map[uint32]tie
 
 	coder *ivf.MemberCoder
@@ -62,7 +64,7 @@ func (m *memberSearch) reset() {
 
 // reopenGroups follows a rise of the bound, beyond which an open group has dropped its members.
 func (m *memberSearch) reopenGroups() {
-	m.openedCount, m.estimates, m.pending, m.ties = 0, m.estimates[:0], m.pending[:0], nil
+	m.openedCount, m.estimates, m.pending, m.ties, m.stageStart = 0, m.estimates[:0], m.pending[:0], nil, len(m.rescored)
 }
 
 // addGroups takes rescored matches.
@@ -177,8 +179,10 @@ func (s *Searcher) rescorePendingMembers(ctx context.Context, indexes []uint32) 
 		return err
 	}
 	s.rescoreRows(m.batch)
-	if m.rescored = append(m.rescored, m.batch...); len(m.rescored) >= minTieCount {
+	if m.rescored = append(m.rescored, m.batch...); m.ties != nil {
 		m.countTies(m.batch)
+	} else if len(m.rescored)-m.stageStart >= minTieCount {
+		m.countTies(m.rescored[m.stageStart:])
 	}
 	if s.rescoredRowCount > s.finder.query.MaxCandidateCount {
 		return ErrTooManyCandidates
