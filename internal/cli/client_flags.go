@@ -27,9 +27,14 @@ func (f *clientFlags) register(flags *pflag.FlagSet) {
 }
 
 func (f *clientFlags) registerCredentials(flags *pflag.FlagSet) {
-	flags.StringVar(&f.config.APIKey, "api-key", "", "API `key`; prefer VECLOG_API_KEY, which other users cannot see")
-	flags.BoolVar(&f.useTLS, "tls", false, "connect with TLS and verify the gateway against the system's certificate authorities")
-	flags.StringVar(&f.tlsCAFile, "tls-ca", "", "connect with TLS and verify the gateway against the certificate authority in this PEM `file`")
+	f.registerPrefixedCredentials(flags, "")
+}
+
+// registerPrefixedCredentials begins the name of each flag with prefix.
+func (f *clientFlags) registerPrefixedCredentials(flags *pflag.FlagSet, prefix string) {
+	flags.StringVar(&f.config.APIKey, prefix+"api-key", "", "API `key`; prefer "+getVariableName(prefix+"api-key")+", which other users cannot see")
+	flags.BoolVar(&f.useTLS, prefix+"tls", false, "connect with TLS and verify the gateway against the system's certificate authorities")
+	flags.StringVar(&f.tlsCAFile, prefix+"tls-ca", "", "connect with TLS and verify the gateway against the certificate authority in this PEM `file`")
 }
 
 func (f *clientFlags) getConfig() (client.Config, error) {
@@ -54,9 +59,12 @@ func bindClientAction(command *cobra.Command, action clientAction) *cobra.Comman
 	return bindActionWithConfig(command, client.Config{}, action)
 }
 
-// bindTransferAction is bindClientAction with several connections, because one goroutine reads each.
+// transferConnectionCount is the number of connections to each gateway in a bulk transfer, because one goroutine reads each.
+const transferConnectionCount = 4
+
+// bindTransferAction is bindClientAction with transferConnectionCount connections.
 func bindTransferAction(command *cobra.Command, action clientAction) *cobra.Command {
-	return bindActionWithConfig(command, client.Config{ConnectionsPerGateway: 4}, action)
+	return bindActionWithConfig(command, client.Config{ConnectionsPerGateway: transferConnectionCount}, action)
 }
 
 func bindActionWithConfig(command *cobra.Command, baseConfig client.Config, action clientAction) *cobra.Command {

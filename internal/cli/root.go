@@ -75,11 +75,15 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
+func getVariableName(flagName string) string {
+	return "VECLOG_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
 // applyEnvironment sets each flag that is absent from the command line from its VECLOG_* variable.
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var failures []error
 	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := "VECLOG_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		variable := getVariableName(flag.Name)
 		if value := os.Getenv(variable); value != "" && !flag.Changed {
 			if err := flags.Set(flag.Name, value); err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", variable, err))

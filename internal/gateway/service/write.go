@@ -94,6 +94,9 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest, atte
 	if target.ScopeError != nil && (!attempt.IsIdentified() || isFilterDelete(request)) {
 		return nil, target.ScopeError
 	}
+	if err := w.Collections.CheckNotPendingStandby(target); err != nil && !isMirrored(request) {
+		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
+	}
 	w.Collections.WaitForFence(ctx, target)
 	write := w.writeUnconditionally
 	if dependsOnStoredRows(request, target) {
