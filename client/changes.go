@@ -20,7 +20,7 @@ type ChangesQuery struct {
 	Cursor string
 	// Limit is the most changes of a page, at most MaxRowCount. Zero selects the default of 1,000.
 	Limit int
-	// Wait is for how long a call waits for a change if there is none. It is at most 60 s, and ends before the call's timeout.
+	// Wait is for how long a call waits for a change if there is none. It is at most 60 s, and is added to Config.Timeout.
 	Wait time.Duration
 	// Part, from 0, selects one of PartCount disjoint sets of shards for a parallel consumer. A zero PartCount means 1.
 	Part, PartCount int
@@ -54,6 +54,11 @@ func (c *Client) Changes(ctx context.Context, collection string, query ChangesQu
 	if err := cmp.Or(checkCount("limit", query.Limit), checkCount("part", query.Part), checkCount("part_count", query.PartCount)); err != nil {
 		return ChangePage{}, err
 	}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.timeout+max(query.Wait, 0))
+		defer cancel()
+	}
 	response, err := runRead(ctx, c, collection, options, veclogv1.VeclogClient.Changes, func(positions []string, consistency string) *veclogv1.ChangesRequest {
 		return &veclogv1.ChangesRequest{
 			Collection: collection, Cursor: query.Cursor, Limit: encodeOptionalCount(query.Limit), Wait: durationpb.New(query.Wait),
@@ -69,7 +74,7 @@ func (c *Client) Changes(ctx context.Context, collection string, query ChangesQu
 		return ChangePage{}, &Error{Code: codes.Unimplemented, Message: "stored_vector_type: " + err.Error()}
 	}
 	changes := convertSlice(response.Changes, func(change *veclogv1.Change) Change {
-		row := Row{Key: change.Key, Attributes: attributes.ToMap(attributes.FromMessage(change))}
+		row := Row{Key: change.Key, Version: change.Version, Attributes: attributes.ToMap(attributes.FromMessage(change))}
 		if len(change.StoredVector) > 0 {
 			row.Vector = vectorType.AppendDecoded(nil, change.StoredVector)
 		}

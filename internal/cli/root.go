@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 		newBatchSearchCommand(),
 		newGetCommand(),
 		newScanCommand(),
+		newChangesCommand(),
 		newUpdateCommand(),
 		newDeleteCommand(),
 		newCountCommand(),

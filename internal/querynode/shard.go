@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/headpoll"
@@ -55,6 +56,8 @@ type servedShard struct {
 	// progressed is nil without waiters. It is closed when freshTime changes or applied reaches wakePosition.
 	progressed   chan struct{}
 	wakePosition uint64
+	// changeWaiters are notified whenever applied rises.
+	changeWaiters []wait.Signal
 }
 
 // requirement is what a reader needs of a view.
@@ -113,7 +116,11 @@ func (s *servedShard) registerWaiter(required requirement) <-chan struct{} {
 func (s *servedShard) publishProgressLocked() {
 	freshTime := replica.NeverFresh
 	if s.publishViewLocked(); s.publishedView.Load() != nil {
-		s.applied.Store(s.replica.Applied())
+		if s.applied.Swap(s.replica.Applied()) != s.replica.Applied() {
+			for _, waiter := range s.changeWaiters {
+				waiter.Notify()
+			}
+		}
 		s.freshness.ObserveApplied(s.replica.Applied())
 		freshTime = s.freshness.GetFreshTime()
 	}

@@ -87,7 +87,7 @@ func (m *Method) Serve(ctx context.Context, request decode.Request) (_ Response,
 		// It is many writes, each of which has its own limit.
 		class.defaultTimeout, class.maxTimeout = longTimeout, maxTimeout
 	}
-	timeout := class.defaultTimeout
+	timeout := class.defaultTimeout + getRequestedWait(request)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = class.adjustTimeout(deadline.Sub(startTime))
 	}

@@ -50,7 +50,7 @@ func (s *Service) EnableSlowCallLog(threshold time.Duration) {
 // A log is kept longer and read more widely than the rows, and no erasure reaches it. The line therefore has no vector, key
 // or filter text, and the code of an error without its message, which can quote those.
 func (m *Method) logIfSlow(ctx context.Context, collectionName string, request any, duration time.Duration, err error) {
-	if m.slowCalls == nil || duration <= m.slowCalls.threshold {
+	if m.slowCalls == nil || duration <= m.slowCalls.threshold+getRequestedWait(request) {
 		return
 	} else if !m.slowCalls.limiter.Allow() {
 		m.slowCalls.suppressedCount.Add(1)

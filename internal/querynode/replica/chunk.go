@@ -43,6 +43,8 @@ type Chunk struct {
 	versionSize int
 	// checksums is nil unless the chunk is spilled.
 	checksums *rowChecksums
+	// fieldChecksum is the result of computeFieldChecksum for a spilled chunk.
+	fieldChecksum uint32
 
 	// The counts may include writes past the applied position of a view.
 	rowCount, deleteCount atomic.Int64
@@ -140,9 +142,21 @@ func (c *Chunk) getVectorBytes(row int) []byte {
 // iterateWrites yields the inserts and deletes through lastPosition, which the chunk must hold. It ends early or
 // yields wrong keys if a spill file is corrupt.
 func (c *Chunk) iterateWrites(lastPosition uint64) iter.Seq2[uint64, record.Row] {
+	return c.iterateWritesAfter(0, lastPosition)
+}
+
+// iterateWritesAfter is iterateWrites for the positions after start, which must be below lastPosition.
+func (c *Chunk) iterateWritesAfter(start, lastPosition uint64) iter.Seq2[uint64, record.Row] {
 	return func(yield func(uint64, record.Row) bool) {
-		row, rowCount, fieldsEnd := 0, c.getRowCount(), len(c.data)
-		for position := c.firstPosition; position <= lastPosition; position++ {
+		row, rowCount, fieldsEnd, position := 0, c.getRowCount(), len(c.data), c.firstPosition
+		if start >= c.firstPosition {
+			// Only an insert has a slot, so the iteration resumes after the last insert that it omits.
+			if row, _ = c.findRow(start + 1); row > 0 {
+				fieldsEnd, _, _ = c.getFieldOffsets(row - 1)
+				position = c.getPosition(row-1) + 1
+			}
+		}
+		for ; position <= lastPosition; position++ {
 			write := record.Row{Deleted: true}
 			if row < rowCount && c.getPosition(row) == position {
 				write = record.Row{Key: c.GetKey(row), Attributes: c.GetAttributes(row), Vector: c.getVectorBytes(row)}
@@ -151,7 +165,7 @@ func (c *Chunk) iterateWrites(lastPosition uint64) iter.Seq2[uint64, record.Row]
 				write.Key = c.data[max(0, keyEnd-int(binary.LittleEndian.Uint16(c.data[keyEnd:]))):keyEnd]
 			}
 			write.Version = c.readVersion(fieldsEnd)
-			if fieldsEnd -= getFieldSize(&write, c.versionSize); fieldsEnd < 0 || !yield(position, write) {
+			if fieldsEnd -= getFieldSize(&write, c.versionSize); fieldsEnd < 0 || position > start && !yield(position, write) {
 				return
 			}
 		}

@@ -1,0 +1,131 @@
+// Package changecursor encodes the cursor of a change feed. docs/formats/change-cursor.md specifies the layout.
+//
+// A view holds each live row and each stored tombstone under its log position, so a consumer's state is one position for each
+// shard. That is not sufficient once compaction drops tombstones:
+//
+//  1. A consumer receives the row of key k, at position 5, and stops at position 50.
+//  2. k is deleted at position 80. After the retention, compaction drops that tombstone.
+//  3. The consumer continues after position 50, and keeps k forever.
+//
+// Invariant: a cursor is refused if a tombstone after both its position and its first head may have been dropped. A tombstone at
+// or before the first head cannot be missed, because every view that the consumer has read already lacked the deleted row.
+package changecursor
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+)
+
+const (
+	// formatVersion differs from that of a scan cursor, so that neither is taken for the other.
+	formatVersion = 0xc1
+	headerSize    = 9
+)
+
+// ErrMalformed is the only error of Decode.
+var ErrMalformed = errors.New("expected the next_cursor of an earlier page of changes")
+
+// Cursor is the state of a consumer of one part of a collection. Index i of its slices belongs to the shard Part + i*PartCount.
+type Cursor struct {
+	CollectionID    uint64
+	Part, PartCount uint32
+	// NextIndex selects the shard that the next page reads first.
+	NextIndex uint32
+	// The consumer has received the changes through Positions.
+	Positions []uint64
+	// FirstHeads are the applied positions of the views of the first page. Encode omits those that Positions have reached.
+	FirstHeads []uint64
+}
+
+// New returns the cursor before the first page. part must be below both partCount and shardCount.
+func New(collectionID uint64, part, partCount, shardCount uint32) *Cursor {
+	count := (shardCount - part + partCount - 1) / partCount
+	return &Cursor{CollectionID: collectionID, Part: part, PartCount: partCount, Positions: make([]uint64, count), FirstHeads: make([]uint64, count)}
+}
+
+// GetShard returns the shard that index belongs to.
+func (c *Cursor) GetShard(index int) uint32 { return c.Part + uint32(index)*c.PartCount }
+
+// GetIndex is the inverse of GetShard.
+func (c *Cursor) GetIndex(shardIndex uint32) int { return int(shardIndex / c.PartCount) }
+
+// GetMinimumPosition returns the position that a view must have applied, and after which it must have dropped no tombstone.
+func (c *Cursor) GetMinimumPosition(index int) uint64 {
+	return max(c.Positions[index], c.FirstHeads[index])
+}
+
+// Encode returns the opaque text of the cursor.
+func (c *Cursor) Encode() string {
+	data := binary.LittleEndian.AppendUint64(append(make([]byte, 0, 32+4*len(c.Positions)), formatVersion), c.CollectionID)
+	for _, value := range []uint32{c.Part, c.PartCount, c.NextIndex, uint32(len(c.Positions))} {
+		data = binary.AppendUvarint(data, uint64(value))
+	}
+	data = appendDifferences(data, c.Positions)
+	distances := make([]uint64, len(c.Positions))
+	for index, position := range c.Positions {
+		distances[index] = c.GetMinimumPosition(index) - position
+	}
+	if slices.Max(distances) > 0 {
+		data = appendDifferences(data, distances)
+	}
+	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+}
+
+// appendDifferences is compact because keys are hashed, which gives all shards similar positions.
+func appendDifferences(data []byte, values []uint64) []byte {
+	var previous uint64
+	for _, value := range values {
+		data, previous = binary.AppendVarint(data, int64(value-previous)), value
+	}
+	return data
+}
+
+// Decode parses the result of Encode.
+func Decode(text string) (*Cursor, error) {
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	size := len(data) - crc32.Size
+	if err != nil || size < headerSize || data[0] != formatVersion || binary.LittleEndian.Uint32(data[size:]) != crc32.ChecksumIEEE(data[:size]) {
+		return nil, ErrMalformed
+	}
+	c, body := &Cursor{CollectionID: binary.LittleEndian.Uint64(data[1:])}, data[headerSize:size]
+	var count uint32
+	for _, field := range []*uint32{&c.Part, &c.PartCount, &c.NextIndex, &count} {
+		value, valueSize := binary.Uvarint(body)
+		if valueSize <= 0 || value > limits.MaxShardCount {
+			return nil, ErrMalformed
+		}
+		*field, body = uint32(value), body[valueSize:]
+	}
+	if c.Part >= c.PartCount || c.NextIndex >= count {
+		return nil, ErrMalformed
+	}
+	c.Positions, c.FirstHeads = make([]uint64, count), make([]uint64, count)
+	if body, err = readDifferences(body, c.Positions); err == nil && len(body) > 0 {
+		body, err = readDifferences(body, c.FirstHeads)
+	}
+	if err != nil || len(body) > 0 {
+		return nil, ErrMalformed
+	}
+	for index, position := range c.Positions {
+		c.FirstHeads[index] += position
+	}
+	return c, nil
+}
+
+func readDifferences(data []byte, values []uint64) (rest []byte, _ error) {
+	var previous uint64
+	for index := range values {
+		difference, size := binary.Varint(data)
+		if size <= 0 {
+			return nil, ErrMalformed
+		}
+		previous += uint64(difference)
+		values[index], data = previous, data[size:]
+	}
+	return data, nil
+}
