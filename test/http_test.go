@@ -86,6 +86,7 @@ func TestHTTPContract(t *testing.T) {
 	for name, check := range map[string]func(*testing.T, httpAPI){
 		"collections": checkHTTPCollections, "rows": checkHTTPRows, "distances": checkHTTPDistances,
 		"positions": checkHTTPPositions, "invalid_requests": checkHTTPInvalidRequests, "index": checkHTTPIndex, "snapshots": checkHTTPSnapshots,
+		"text": checkHTTPText,
 	} {
 		t.Run(name, func(t *testing.T) { check(t, newHTTPAPI(t, cluster)) })
 	}

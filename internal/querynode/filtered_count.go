@@ -17,13 +17,17 @@ func newAllRowsFilter(column termquery.Column) *rowFilter {
 	return &rowFilter{compiled: filter.NewAllRowsFilter(column)}
 }
 
-// countMatches counts the matching live rows of shards, which must not be empty, and their facets. request has a filter or facets.
+// countMatches counts the matching live rows of shards, which must not be empty, and their facets. request has a filter, a text or facets.
 func (n *queryNode) countMatches(ctx context.Context, indexes *collectionIndexSet, shards []*servedShard, request *querypb.CountRequest) (*querypb.CountResponse, error) {
 	filter, err := compileRowFilter(ctx, request.Filter)
 	if err != nil {
 		return nil, convertRequestError(ctx, fmt.Errorf("filter: %w", err))
 	}
-	if filter == nil {
+	text, err := parseTextQuery(indexes, request.Text)
+	if err != nil {
+		return nil, err
+	}
+	if filter = text.restrictFilter(filter); filter == nil {
 		filter = newAllRowsFilter(termquery.Column{Name: getFacetColumnName(request.Facets[0]), Kind: termquery.KindValues})
 	}
 	read, err := n.beginAdmittedRead(ctx, indexes, shards, filter, false)

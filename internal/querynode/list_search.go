@@ -24,11 +24,16 @@ type listSearch struct {
 	query   *searchQuery
 }
 
-func (n *queryNode) searchLists(ctx context.Context, search listSearch) (outcome attemptOutcome) {
-	job := n.startSearchJob(ctx, search.shards, search.query)
+func (n *queryNode) searchLists(ctx context.Context, search listSearch) attemptOutcome {
+	return n.runSearchJob(ctx, search.shards, search.query, func(core *scheduler.Core, cost *searchCost) attemptOutcome { return search.run(ctx, core, cost) })
+}
+
+// runSearchJob runs an attempt that takes one core. attempt adds what it reads to its second argument.
+func (n *queryNode) runSearchJob(ctx context.Context, shards []*servedShard, query *searchQuery, attempt func(*scheduler.Core, *searchCost) attemptOutcome) (outcome attemptOutcome) {
+	job := n.startSearchJob(ctx, shards, query)
 	// The scheduler repeats work that it has aborted.
 	var cost searchCost
-	waitErr := job.Run(func(core *scheduler.Core) { outcome = search.run(ctx, core, &cost) })
+	waitErr := job.Run(func(core *scheduler.Core) { outcome = attempt(core, &cost) })
 	usage := job.Finish()
 	cost.queueTime, cost.cpuTime = usage.WaitTime, usage.RunTime
 	switch {

@@ -17,6 +17,7 @@ const (
 	methodLists            = querypb.SearchMethod_SEARCH_METHOD_LISTS
 	methodMatches          = querypb.SearchMethod_SEARCH_METHOD_MATCHES
 	methodFullPass         = querypb.SearchMethod_SEARCH_METHOD_FULL_PASS
+	methodText             = querypb.SearchMethod_SEARCH_METHOD_TEXT
 )
 
 // The thresholds come from journal/filter-planner.md.
@@ -102,6 +103,8 @@ type searchPlanner struct {
 
 func (p searchPlanner) planFirstAttempt() plannedAttempt {
 	switch {
+	case p.query.Vector == nil:
+		return plannedAttempt{method: methodText}
 	case p.query.isExact:
 		return p.planExactSearch(methodScan)
 	case !p.indexes.vectors.IsServing():

@@ -18,6 +18,8 @@ type searchQuery struct {
 	vector.Query
 	// filter is nil if every row matches.
 	filter *rowFilter
+	// text may be nil. Otherwise Vector may be nil.
+	text *textQuery
 	// grouping is nil without group_by.
 	grouping                             *grouping
 	output                               outputOptions
@@ -64,8 +66,11 @@ func parseQuery(ctx context.Context, space vector.Space, request *querypb.Search
 	}, err
 }
 
-// decodeQueryVector returns the vector of request, rounded to the type of space.
+// decodeQueryVector returns the vector of request, rounded to the type of space. It is nil in a search by text alone.
 func decodeQueryVector(space vector.Space, request *querypb.SearchRequest) ([]float32, error) {
+	if request.Text != nil && len(request.Vector)+len(request.PackedVector) == 0 {
+		return nil, nil
+	}
 	if len(request.PackedVector) == 0 {
 		return space.RoundQuery(request.Vector)
 	}

@@ -107,6 +107,8 @@ func (n *queryNode) runAttempt(ctx context.Context, indexes *collectionIndexSet,
 	switch {
 	case attempt.method == methodLists:
 		return n.searchLists(ctx, listSearch{indexes: indexes, shards: shards, query: query})
+	case attempt.method == methodText:
+		return n.searchText(ctx, shards, query)
 	case query.requiresLists && lacksLists(attempt.scanMethod):
 		return newFinalOutcome(newResponseWithoutLists(), nil)
 	case attempt.method == methodMatches || attempt.method == methodFullPass:

@@ -75,6 +75,9 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 		return nil, convertRequestError(ctx, err)
 	}
 	defer query.filter.stopEvaluation()
+	if query.text, err = parseTextQuery(collection.indexes, request.Text); err != nil {
+		return nil, err
+	}
 	query.deadline, _ = ctx.Deadline()
 	query.row = findQueryRow(request.Key, query.Vector, shards, collection.schema.ShardCount)
 	return n.runSearch(ctx, collection.indexes, shards, query)
@@ -203,7 +206,7 @@ func (n *queryNode) Count(ctx context.Context, request *querypb.CountRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if (request.Filter != "" || len(request.Facets) > 0) && len(shards) > 0 {
+	if (request.Filter != "" || request.Text != nil || len(request.Facets) > 0) && len(shards) > 0 {
 		return n.countMatches(ctx, collection.indexes, shards, request)
 	}
 	response := &querypb.CountResponse{Coverage: n.startCoverage(request.Selection, shards)}

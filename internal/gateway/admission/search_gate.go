@@ -40,6 +40,7 @@ const (
 	SearchIsFiltered
 	SearchIsGrouped
 	SearchIsInBatch
+	SearchHasText
 	SearchKindCount = 1 << iota
 )
 

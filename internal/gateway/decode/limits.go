@@ -27,6 +27,9 @@ const (
 func getElementLimit(field protoreflect.FieldDescriptor) int {
 	switch field.Name() {
 	case "attributes", "set", ExactIntegersFieldName:
+		if field.IsList() {
+			return limits.MaxTextAttributeCount
+		}
 		// Occurrences would merge into one object beyond maxStructWireSize.
 		return 1
 	case "vector":

@@ -102,6 +102,9 @@ func ConvertHits(ctx context.Context, hits []*querypb.Hit, storedType vectortype
 		message := &veclogv1.Hit{}
 		for _, hit := range hits {
 			message.Vector, message.Float16Vector, message.Bfloat16Vector = vectors.convertVector(hit.Vector)
+			if message.Score = nil; hit.Score != 0 {
+				message.Score = &hit.Score
+			}
 			if message.Key, message.Distance = hit.Key, hit.Distance; !yield(message, hit.Attributes) {
 				return
 			}

@@ -129,6 +129,14 @@ func (r *Reader) GetCatalogStateForID(ctx context.Context, name string, collecti
 	return r.SyncName(ctx, name)
 }
 
+// SumKnownPositions returns a lower bound of the sum of the applied positions with which a read on the route would be answered.
+func (r *ReadRoute) SumKnownPositions() (sum uint64) {
+	for shardIndex, position := range r.tokenPositions {
+		sum += max(position, r.ServedPositions[shardIndex].Load())
+	}
+	return sum
+}
+
 // requiresOnlyServedPositions reports whether some query node is known to have applied each required position.
 func (r *ReadRoute) requiresOnlyServedPositions() bool {
 	for shardIndex, position := range r.tokenPositions {

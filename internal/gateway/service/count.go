@@ -32,10 +32,14 @@ func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) 
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(refuseUnimplementedFields(request, "text", "text_operator"), r.validateFacets(request, route.Attributes), bindFilter(ctx, &request.Filter, route.Attributes)); err != nil {
+	if err := cmp.Or(r.validateFacets(request, route.Attributes), bindFilter(ctx, &request.Filter, route.Attributes)); err != nil {
 		return nil, err
 	}
-	query := &querypb.CountRequest{Filter: request.Filter, Facets: request.Facets}
+	text, err := r.parseText(ctx, route, request.Text, request.TextOperator)
+	if err != nil {
+		return nil, err
+	}
+	query := &querypb.CountRequest{Filter: request.Filter, Text: text, Facets: request.Facets}
 	if len(request.Facets) > 0 {
 		query.FacetLimit = cmp.Or(request.GetFacetLimit(), defaultFacetLimit)
 	}

@@ -74,6 +74,9 @@ func computeQueryHash(request *veclogv1.SearchRequest) uint64 {
 	} {
 		data = binary.LittleEndian.AppendUint64(data, fieldHash)
 	}
+	if request.Text != "" {
+		data = append(binary.LittleEndian.AppendUint64(data, xxhash.Sum64String(request.Text)), cmp.Or(request.TextOperator, "or")...)
+	}
 	return xxhash.Sum64(data)
 }
 
@@ -91,7 +94,7 @@ func decodePageToken(collectionID uint64, request *veclogv1.SearchRequest) (page
 		return pageToken{}, apierror.NewInvalid("page_token: the token belongs to the collection with ID %s, and this search reads ID %s; start again from the first page",
 			shard.FormatCollectionID(token.collectionID), shard.FormatCollectionID(collectionID))
 	case token.queryHash != expected.queryHash:
-		return pageToken{}, apierror.NewInvalid("page_token: the token belongs to another query; send the vector or key, filter, max_distance, group_by and group_size " +
+		return pageToken{}, apierror.NewInvalid("page_token: the token belongs to another query; send the vector or key, text, filter, max_distance, group_by and group_size " +
 			"of its page unchanged, or start again from the first page")
 	// After a short page, a caller may count either its hits or its top_k.
 	case offset < len(token.hits) || offset > token.nextOffset:

@@ -12,7 +12,10 @@ import (
 )
 
 // reader serves the calls that read rows.
-type reader struct{ *fanout.Reader }
+type reader struct {
+	*fanout.Reader
+	wordStatistics *wordStatisticsCache
+}
 
 // requireVersion5 refuses the field with fieldName, which a query node of feature version 4 would ignore.
 func (r *reader) requireVersion5(fieldName string) error {

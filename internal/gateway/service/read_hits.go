@@ -102,7 +102,7 @@ func (h *hitRead) buildRequest(selection *querypb.Selection) *querypb.SearchRequ
 		topK = vector.ComputeSampleCapacity(topK, share)
 	}
 	request := &querypb.SearchRequest{
-		Selection: selection, PackedVector: h.packedVector, Key: query.Key, TopK: uint32(topK),
+		Selection: selection, PackedVector: h.packedVector, Text: query.Text, Key: query.Key, TopK: uint32(topK),
 		Filter: query.Filter, MaxDistance: query.MaxDistance, GroupBy: query.GroupBy, GroupSize: query.GroupSize,
 		Exact: query.Exact || !h.hasIndex, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground,
 		IncludeVector: query.IncludeVector, OutputAttributes: query.OutputAttributes, OmitAttributes: query.OmitAttributes,

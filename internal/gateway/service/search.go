@@ -33,6 +33,8 @@ type validSearch struct {
 	*veclogv1.SearchRequest
 	// earlierPages has no hits without a page_token.
 	earlierPages pageToken
+	// text is the result of parseText.
+	text *querypb.TextQuery
 	// isInBatch prevents a refusal by a query node, after which the client would repeat the whole batch.
 	isInBatch bool
 }
@@ -69,6 +71,9 @@ func getSearchGate(route *fanout.ReadRoute, request *veclogv1.SearchRequest, kin
 	if request.GroupBy != "" {
 		kind |= admission.SearchIsGrouped
 	}
+	if request.Text != "" {
+		kind |= admission.SearchHasText
+	}
 	return &route.SearchGates[kind]
 }
 
@@ -104,7 +109,7 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 	query := &querypb.SearchRequest{
 		Vector: queryVector, Key: request.Key, Filter: request.Filter, MaxDistance: request.MaxDistance,
 		// An index may have been created since the validation of a page by offset alone.
-		Exact: request.Exact || isPagedByOffsetAlone(request.SearchRequest), TargetRecall: request.GetTargetRecall(),
+		Exact: request.Exact || isPagedByOffsetAlone(request.SearchRequest) || isByTextAlone(request.SearchRequest), TargetRecall: request.GetTargetRecall(),
 		IncludeVector: request.IncludeVector, OutputAttributes: request.OutputAttributes, OmitAttributes: request.OmitAttributes,
 	}
 	slices.Sort(query.OutputAttributes)
@@ -112,13 +117,24 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 		query.GroupBy, query.GroupSize = request.GroupBy, cmp.Or(request.GetGroupSize(), 1)
 	}
 	var trace *fanout.Trace
-	if request.Profile {
-		ctx, trace = fanout.StartTrace(ctx)
-	}
 	effort := r.RecallMeter.RaiseEffort(route.Schema.Id, query)
 	permit := gate.StartSearch(time.Now())
-	best, err := r.findBestHits(ctx, route, query, offset+topK, fanout.Query[nodeHits]{
-		Shards: route.AllShards, Rows: reservation, ExpectedWait: permit.ExpectedWait, IsRefusable: !request.isInBatch,
+	var best searchResult
+	err = r.runWeightedSearch(ctx, route, request.text, func(text *querypb.TextQuery) (err error) {
+		if text != nil {
+			// A call of the previous round may still read query.
+			query = query.CloneVT()
+			query.Text = text
+		}
+		// The profile describes the search, even if the read of the text's statistics was slower.
+		ctx := ctx
+		if request.Profile {
+			ctx, trace = fanout.StartTrace(ctx)
+		}
+		best, err = r.findBestHits(ctx, route, query, offset+topK, fanout.Query[nodeHits]{
+			Shards: route.AllShards, Rows: reservation, ExpectedWait: permit.ExpectedWait, IsRefusable: !request.isInBatch,
+		})
+		return err
 	})
 	if err != nil {
 		gate.FinishSearch(time.Now(), permit, nil)
@@ -141,6 +157,11 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 	} else {
 		page = earlierPages.selectUnreturnedHits(best.hits, topK, int(query.GroupSize))
 	}
+	if isByTextAlone(request.SearchRequest) {
+		for _, hit := range page {
+			hit.Score, hit.Distance = -float64(hit.Distance), 0
+		}
+	}
 	envelope := &veclogv1.SearchResponse{
 		Position: best.position, Exact: !best.isApproximate, Profile: trace.BuildProfile(),
 		NextPageToken: earlierPages.appendHits(page, offset+topK).encode(r.Catalog.GetState().FeatureVersion),
@@ -152,10 +173,11 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 func (r *reader) validateSearch(ctx context.Context, route *fanout.ReadRoute, request *veclogv1.SearchRequest) (validSearch, error) {
 	// The token names the filter as the caller wrote it, so this precedes bindFilter.
 	earlierPages, tokenErr := decodePageToken(route.Schema.Id, request)
-	return validSearch{SearchRequest: request, earlierPages: earlierPages}, cmp.Or(
-		refuseUnimplementedFields(request, "text", "text_operator", "rank_by", "candidate_count"),
+	text, textErr := r.parseText(ctx, route, request.Text, request.TextOperator)
+	return validSearch{SearchRequest: request, earlierPages: earlierPages, text: text}, cmp.Or(
+		refuseUnimplementedFields(request, "rank_by", "candidate_count"),
 		validateHitRange(request), validateQueryVector(route, request), bindFilter(ctx, &request.Filter, route.Attributes), validateTargetRecall(request.TargetRecall),
-		validateGrouping(request, route.Attributes), validateOutputAttributes(request, route.Attributes), tokenErr, r.validateOffset(route, request))
+		validateGrouping(request, route.Attributes), validateOutputAttributes(request, route.Attributes), tokenErr, r.validateOffset(route, request), textErr)
 }
 
 func validateHitRange(request *veclogv1.SearchRequest) error {
@@ -171,13 +193,17 @@ func validateHitRange(request *veclogv1.SearchRequest) error {
 	return nil
 }
 
+func isByTextAlone(request *veclogv1.SearchRequest) bool {
+	return request.Text != "" && request.Key == "" && len(request.Vector) == 0
+}
+
 func isPagedByOffsetAlone(request *veclogv1.SearchRequest) bool {
 	return request.Offset > 0 && request.PageToken == ""
 }
 
 // validateOffset refuses a request that does not determine which hits to skip. See pageToken.
 func (r *reader) validateOffset(route *fanout.ReadRoute, request *veclogv1.SearchRequest) error {
-	if isPagedByOffsetAlone(request) && !request.Exact && r.hasIndex(route) {
+	if isPagedByOffsetAlone(request) && !request.Exact && !isByTextAlone(request) && r.hasIndex(route) {
 		return apierror.NewInvalid("offset: value is %d, and collection %q has an index, so send the next_page_token of the previous page as page_token, or set exact",
 			request.Offset, route.Schema.Name)
 	}
@@ -186,8 +212,13 @@ func (r *reader) validateOffset(route *fanout.ReadRoute, request *veclogv1.Searc
 
 func validateQueryVector(route *fanout.ReadRoute, request *veclogv1.SearchRequest) error {
 	switch {
+	case isByTextAlone(request) && request.MaxDistance != nil:
+		return apierror.NewInvalid("max_distance: value is %v, expected none in a search by text alone", *request.MaxDistance)
+	case isByTextAlone(request):
+	case request.Text != "":
+		return refuseUnimplementedFields(request, "vector", "key")
 	case request.Key == "" && len(request.Vector) == 0:
-		return apierror.NewInvalid("vector and key are both empty, expected exactly one of them")
+		return apierror.NewInvalid("vector and key are both empty, expected exactly one of them, or a text")
 	case request.Key != "" && len(request.Vector) > 0:
 		return apierror.NewInvalid("vector and key (%.64q) are both set, expected exactly one of them", request.Key)
 	case request.Key == "":

@@ -33,7 +33,7 @@ type Service struct {
 
 // New returns a service. Its table is all that the gRPC and HTTP adapters know of a unary call, besides http.yaml.
 func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Factory, maxInFlightBytes int64) *Service {
-	writer, reader := &Writer{Cluster: cluster, identities: identity.NewTracker(cluster), reader: fanOut, executor: conditional.NewExecutor(fanOut)}, &reader{fanOut}
+	writer, reader := &Writer{Cluster: cluster, identities: identity.NewTracker(cluster), reader: fanOut, executor: conditional.NewExecutor(fanOut)}, &reader{fanOut, newWordStatisticsCache()}
 	admin, flusher, inspector := &administrator{Cluster: cluster, reader: reader, createPermit: semaphore.NewWeighted(1)}, &flusher{cluster}, &status.Inspector{Cluster: cluster}
 	newClass := func(name string, maxTimeout time.Duration) requestClass {
 		return requestClass{admission.NewPool(factory, name, maxInFlightBytes), DefaultTimeout, maxTimeout}
