@@ -99,6 +99,8 @@ func (c *declarationChecker) inferOperationType(function string, arguments []typ
 		return joinValues(arguments[1], last)
 	case function == operators.Add && first.kind == types.ListKind && last.kind == types.ListKind:
 		return joinValues(first, last)
+	case unaryFunctions[function] != nil || function == powFunction:
+		return c.inferRankingCallType(function, arguments)
 	case function == overloads.TypeConvertDyn:
 		return first
 	case function == overloads.Size:

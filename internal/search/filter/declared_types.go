@@ -46,7 +46,13 @@ func (c *compilation) bindDeclarations(ctx context.Context, f *Filter) (*Filter,
 	root.isAttribute, root.declaresFields = true, true
 	checker := declarationChecker{schema: schema, edits: newTextEdits(parsed)}
 	variables := scope{attributesVariable: root, newVariable: root, keyVariable: newStoredValue(attributeschema.String, keyVariable)}
-	if checker.requireType(checker.inferType(parsed.tree.Expr(), variables), "a boolean", attributeschema.Boolean); checker.err != nil {
+	if c.IsRanking {
+		variables[distanceVariable], variables[textScoreVariable] = newComputedValue(types.DoubleKind), newComputedValue(types.DoubleKind)
+		checker.requireType(checker.inferType(parsed.tree.Expr(), variables), "a number", attributeschema.Number, attributeschema.Integer)
+	} else {
+		checker.requireType(checker.inferType(parsed.tree.Expr(), variables), "a boolean", attributeschema.Boolean)
+	}
+	if checker.err != nil {
 		return nil, checker.err
 	}
 	bound, expression := f, f.expression

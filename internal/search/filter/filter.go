@@ -39,6 +39,7 @@ type source struct {
 	expression string
 	// declaresNew makes the variable new available.
 	declaresNew bool
+	isRanking   bool
 }
 
 // Filter is a compiled expression. It is safe for concurrent use.
@@ -52,6 +53,8 @@ type Filter struct {
 	expression      string
 	declaresNew     bool
 	latestBinding   atomic.Pointer[binding]
+	// formula replaces plan in a ranking.
+	formula formula
 	// base and text are the arguments of RequireText, if that has made the filter.
 	base *Filter
 	text *textquery.Query
@@ -61,6 +64,8 @@ type Filter struct {
 type Options struct {
 	// DeclaresNew is set for the condition of an insert or update, which can also read the written attributes as new.
 	DeclaresNew bool
+	// IsRanking is set for a rank_by, which yields a number and can also read distance and text_score. It needs ComputeScore instead of Match.
+	IsRanking bool
 	// Schema is nil, or the declarations against which the filter is checked.
 	Schema *attributeschema.Schema
 	// RefusesExcess returns ErrOverloaded instead of waiting in a full queue.
@@ -92,7 +97,7 @@ func selectCache(expression string) *lru.Cache[source, *Filter] {
 }
 
 func (c *compilation) findCached(expression string) (_ *Filter, exists bool) {
-	return selectCache(expression).Get(source{expression, c.DeclaresNew})
+	return selectCache(expression).Get(source{expression, c.DeclaresNew, c.IsRanking})
 }
 
 func (c *compilation) compileCached(ctx context.Context, expression string) (*Filter, error) {
@@ -121,7 +126,7 @@ func (c *compilation) compileCached(ctx context.Context, expression string) (*Fi
 	} else if err != nil {
 		return nil, fmt.Errorf("expression %.80q: %w", expression, err)
 	}
-	selectCache(expression).Add(source{expression, c.DeclaresNew}, compiled)
+	selectCache(expression).Add(source{expression, c.DeclaresNew, c.IsRanking}, compiled)
 	return compiled, nil
 }
 
@@ -134,6 +139,9 @@ func (c *compilation) compileUncached(ctx context.Context, expression string) (*
 		return nil, err
 	}
 	timestamps := extractTimestampPaths(parsed.tree)
+	if c.IsRanking {
+		return c.compileRanking(ctx, expression, parsed, timestamps)
+	}
 	p := planner{columnNames: map[string]string{}}
 	compiled := &Filter{expression: expression, declaresNew: c.DeclaresNew, plan: p.buildPlan(parsed.tree.Expr(), outcomeTrue)}
 	if p.testCount > maxTestCount {
@@ -151,7 +159,7 @@ func (c *compilation) compileUncached(ctx context.Context, expression string) (*
 		if cached, exists := c.findCached(expression); exists {
 			return cached, nil
 		}
-		if compiled.program, err = compileProgram(parsed, c.DeclaresNew, timestamps); err != nil {
+		if compiled.program, err = compileProgram(parsed, c.Options, timestamps); err != nil {
 			return nil, err
 		}
 		compiled.readsKey = compiled.program.readsKey

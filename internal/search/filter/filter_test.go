@@ -51,7 +51,7 @@ func compileInterpreted(expression string) (*program, error) {
 	if err != nil {
 		return nil, err
 	}
-	return compileProgram(parsed, false, nil)
+	return compileProgram(parsed, Options{}, nil)
 }
 
 func TestDirectFiltersDoNotAllocate(t *testing.T) {

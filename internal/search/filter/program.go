@@ -58,12 +58,14 @@ type program struct {
 	readsKey    bool
 	readsNew    bool
 	declaresNew bool
+	// These are set only in a ranking.
+	readsDistance, readsTextScore bool
 	// timestamps is nil unless the expression was inside declaredTimestampsFunction.
 	timestamps timestampPaths
 }
 
 // compileProgram modifies parsed.
-func compileProgram(parsed parsedExpression, declaresNew bool, timestamps timestampPaths) (*program, error) {
+func compileProgram(parsed parsedExpression, options Options, timestamps timestampPaths) (*program, error) {
 	constantSets, err := rewriteTree(parsed.tree)
 	if err != nil {
 		return nil, err
@@ -76,8 +78,10 @@ func compileProgram(parsed parsedExpression, declaresNew bool, timestamps timest
 		return nil, err
 	}
 	environment, err := getEnvironment()
-	if declaresNew {
+	if options.DeclaresNew {
 		environment, err = getConditionEnvironment()
+	} else if options.IsRanking {
+		environment, err = getRankingEnvironment()
 	}
 	if err != nil {
 		return nil, err
@@ -86,10 +90,10 @@ func compileProgram(parsed parsedExpression, declaresNew bool, timestamps timest
 		restoreStoredTexts(parsed.tree)
 	}
 	eraseTypes(parsed.tree, isMapSubscript)
-	checked, err := checkTypes(environment, parsed)
+	checked, err := checkTypes(environment, parsed, options.IsRanking)
 	if err == nil && concatenatesDynamicList(checked.NativeRep()) {
 		eraseTypes(parsed.tree, func(call ast.Expr) bool { return isListConcatenation(call, checked.NativeRep()) })
-		checked, err = checkTypes(environment, parsed)
+		checked, err = checkTypes(environment, parsed, options.IsRanking)
 	}
 	if err != nil {
 		return nil, err
@@ -100,7 +104,8 @@ func compileProgram(parsed parsedExpression, declaresNew bool, timestamps timest
 	}
 	replacer := operatorReplacer{checked: checked.NativeRep(), constantSets: constantSets, patterns: patterns}
 	compiled := &program{
-		declaresNew: declaresNew, timestamps: timestamps, readsKey: readsVariable(parsed.tree, keyVariable), readsNew: readsVariable(parsed.tree, newVariable),
+		declaresNew: options.DeclaresNew, timestamps: timestamps, readsKey: readsVariable(parsed.tree, keyVariable), readsNew: readsVariable(parsed.tree, newVariable),
+		readsDistance: readsVariable(parsed.tree, distanceVariable), readsTextScore: readsVariable(parsed.tree, textScoreVariable),
 	}
 	compiled.interpreter, err = environment.Program(checked, append(buildLimitOptions(patterns), cel.CustomDecoratorV2(replacer.replaceOperator))...)
 	return compiled, err
@@ -116,7 +121,7 @@ func readsVariable(tree *ast.AST, name string) bool {
 	return len(ast.MatchDescendants(ast.NavigateAST(tree), func(expression ast.NavigableExpr) bool { return getVariableName(expression) == name })) > 0
 }
 
-func checkTypes(environment *cel.Env, parsed parsedExpression) (*cel.Ast, error) {
+func checkTypes(environment *cel.Env, parsed parsedExpression, isRanking bool) (*cel.Ast, error) {
 	// A cel.Ast can be built only from the protobuf form.
 	message, err := ast.ToProto(parsed.tree)
 	if err != nil {
@@ -126,7 +131,11 @@ func checkTypes(environment *cel.Env, parsed parsedExpression) (*cel.Ast, error)
 	if err := describeFirstIssue(parsed.source, issues.Errors()); err != nil {
 		return nil, err
 	}
-	if kind := checked.OutputType().Kind(); kind != types.BoolKind && kind != types.DynKind {
+	switch kind := checked.OutputType().Kind(); {
+	case kind == types.DynKind:
+	case isRanking && !slices.Contains(numberKinds, kind):
+		return nil, fmt.Errorf("result type is %s, expected a number", checked.OutputType())
+	case !isRanking && kind != types.BoolKind:
 		return nil, fmt.Errorf("result type is %s, expected bool", checked.OutputType())
 	}
 	return checked, nil
@@ -197,18 +206,25 @@ func requireIterable(value ref.Val) ref.Val {
 }
 
 func (p *program) evaluate(key, encodedAttributes, newAttributes []byte) (bool, error) {
-	variables := map[string]any{keyVariable: types.String(key), attributesVariable: p.timestamps.convertObject(attributes.GetRoot(encodedAttributes), "")}
+	variables := map[string]any{}
 	if p.declaresNew {
 		variables[newVariable] = p.timestamps.convertObject(attributes.GetRoot(newAttributes), "")
 	}
+	result, err := p.computeValue(variables, key, encodedAttributes)
+	return result == types.True, err
+}
+
+// computeValue adds the key and the attributes to variables. It fails only if a limit is exceeded.
+func (p *program) computeValue(variables map[string]any, key, encodedAttributes []byte) (ref.Val, error) {
+	variables[keyVariable], variables[attributesVariable] = types.String(key), p.timestamps.convertObject(attributes.GetRoot(encodedAttributes), "")
 	result, _, err := p.interpreter.Eval(variables)
 	if cancellation, isOverLimit := errors.AsType[interpreter.EvalCancelledError](err); isOverLimit {
 		if cancellation.Cause == interpreter.MemoryLimitExceeded {
-			return false, errMemoryLimit
+			return nil, errMemoryLimit
 		}
-		return false, errCostLimit
+		return nil, errCostLimit
 	}
-	return result == types.True, nil
+	return result, nil
 }
 
 func convertToCEL(value attributes.Value) ref.Val {
