@@ -131,6 +131,21 @@ func TestFacetsAndOrderKeepEveryType(t *testing.T) {
 	}
 }
 
+func TestFacetAndOrderFlags(t *testing.T) {
+	cluster := startPhotoCluster(t, nil)
+	insertNumberedPhotos(t, cluster.Client, 3, func(index int) map[string]any {
+		return map[string]any{"license": fmt.Sprint("l", index%2), "rating": index}
+	})
+	for expected, arguments := range map[string][]string{
+		`^3\n\nFACET +VALUE +ROWS\nlicense +"l0" +2\nrating +0 +1\n$`:  {"count", "photos", "--facets=license,rating", "--facet-limit=1"},
+		`photo-00002 +\{"rating":2\}.*\nphoto-00001 .*\nNext cursor: `: {"scan", "photos", "--order-by=rating", "--descending", "--output-attributes=rating", "--limit=2"},
+	} {
+		output, err := cluster.RunCommand(arguments...)
+		require.NoError(t, err)
+		require.Regexp(t, expected, output)
+	}
+}
+
 func TestOrderedScanReturnsEachUnchangedRowOnce(t *testing.T) {
 	const rowCount, pageSize = 3000, 100
 	c := startPhotoCluster(t, nil).Client

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -18,13 +19,17 @@ import (
 
 func newSearchCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "search COLLECTION", Short: "Find the nearest neighbors of a vector or of a stored row", Args: requireArguments,
-		Example: "  veclog search photos --vector 0.1,0.7,0.2 --top-k 5\n  veclog search photos --key photo-1 --max-distance 0.05",
+		Use: "search COLLECTION", Short: "Find the rows nearest to a vector or to a stored row, or those that match a text", Args: requireArguments,
+		Example: "  veclog search photos --vector 0.1,0.7,0.2 --top-k 5\n  veclog search photos --key photo-1 --max-distance 0.05\n" +
+			`  veclog search photos --text "red bicycle" --rank-by "text_score + log(1.0 + attributes.sales)"`,
 	}
 	var query client.Query
 	flags := command.Flags()
 	vectorText := flags.String("vector", "", vectorFlagUsage)
 	flags.StringVar(&query.Key, "key", "", "search with the vector of the row with this `key`")
+	registerTextFlags(flags, &query.Text, &query.TextOperator)
+	flags.StringVar(&query.RankBy, "rank-by", "", "CEL `expression` over distance, text_score and attributes, by whose descending value the candidates are reordered")
+	flags.IntVar(&query.CandidateCount, "candidate-count", 0, "length of each ranking that is fused or reordered (default 1000)")
 	flags.IntVar(&query.TopK, "top-k", 10, "maximum number of hits")
 	flags.StringVar(&query.Filter, "filter", "", filterFlagUsage)
 	maxDistance := flags.Float32("max-distance", 0, "inclusive upper bound on the distance of a hit (default: none)")
@@ -35,17 +40,14 @@ func newSearchCommand() *cobra.Command {
 	flags.StringVar(&query.GroupBy, "group-by", "", "return only the nearest rows of each value of this `attribute`")
 	flags.IntVar(&query.GroupSize, "group-size", 0, "maximum number of hits of each group (default 1)")
 	flags.BoolVar(&query.IncludeVector, "include-vector", false, "also print the vectors")
-	flags.StringSliceVar(&query.OutputAttributes, "output-attributes", nil, `comma-separated attributes to print; "" prints none (default: all)`)
+	flags.StringSliceVar(&query.OutputAttributes, "output-attributes", nil, outputAttributesFlagUsage)
 	flags.BoolVar(&query.Profile, "profile", false, "also print what the search has cost on each query node")
 	read := registerReadFlags(flags)
-	command.MarkFlagsOneRequired("vector", "key")
+	command.MarkFlagsOneRequired("vector", "key", "text")
 	command.MarkFlagsMutuallyExclusive("vector", "key")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) (err error) {
-		if query.TopK < 1 {
-			return fmt.Errorf("--top-k is %d, expected at least 1", query.TopK)
-		}
-		if flags.Changed("group-size") && query.GroupSize < 1 {
-			return fmt.Errorf("--group-size is %d, expected at least 1", query.GroupSize)
+		if err := checkPositiveFlags(flags, "top-k", "group-size", "candidate-count"); err != nil {
+			return err
 		}
 		if flags.Changed("vector") {
 			if query.Vector, err = parseVector(*vectorText); err != nil {
@@ -73,11 +75,20 @@ func buildSearchTable(output *printer, result client.SearchResult) [][]any {
 		return nil
 	}
 	hits, table := result.Hits, [][]any{{"KEY", "DISTANCE", "ATTRIBUTES"}}
+	hasScores := len(hits) > 0 && hits[0].Score != nil
+	if hasScores {
+		table[0] = slices.Insert(table[0], 1, any("SCORE"))
+	}
 	if len(hits) > 0 && hits[0].Vector != nil {
 		table[0] = append(table[0], "VECTOR")
 	}
 	for _, hit := range hits {
 		cells := []any{hit.Key, fmt.Sprintf("%.6g", hit.Distance), formatJSON(hit.Attributes)}
+		if hit.Score != nil {
+			cells = slices.Insert(cells, 1, any(fmt.Sprintf("%.6g", *hit.Score)))
+		} else if hasScores {
+			cells = slices.Insert(cells, 1, any("-"))
+		}
 		if hit.Vector != nil {
 			cells = append(cells, formatJSON(hit.Vector))
 		}
@@ -165,6 +176,8 @@ func parseQuery(line []byte) (client.Query, error) {
 		return client.Query{}, errors.New("top_k is 0, expected a positive value")
 	case request.GroupSize != nil && *request.GroupSize == 0:
 		return client.Query{}, errors.New("group_size is 0, expected a positive value")
+	case request.CandidateCount != nil && *request.CandidateCount == 0:
+		return client.Query{}, errors.New("candidate_count is 0, expected a positive value")
 	case request.TargetRecall != nil && *request.TargetRecall == 0:
 		return client.Query{}, errors.New("target_recall is 0, expected a positive value")
 	case request.OmitAttributes && len(request.OutputAttributes) > 0:
@@ -174,6 +187,7 @@ func parseQuery(line []byte) (client.Query, error) {
 	}
 	return client.Query{
 		Vector: request.Vector, Key: request.Key, TopK: int(request.GetTopK()), Filter: request.Filter, MaxDistance: request.MaxDistance,
+		Text: request.Text, TextOperator: request.TextOperator, RankBy: request.RankBy, CandidateCount: int(request.GetCandidateCount()),
 		Exact: request.Exact, TargetRecall: request.GetTargetRecall(), Offset: int(request.Offset), PageToken: request.PageToken, GroupBy: request.GroupBy,
 		GroupSize: int(request.GetGroupSize()), IncludeVector: request.IncludeVector, OutputAttributes: request.OutputAttributes, Profile: request.Profile,
 	}, nil

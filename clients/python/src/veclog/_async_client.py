@@ -17,11 +17,19 @@ from numpy.typing import ArrayLike
 from . import _conversion as conversion
 from . import veclog_pb2 as api
 from ._attributes import decode_attributes
+from ._count import decode_count_result
 from ._errors import InvalidArgumentError, NotFoundError, VeclogError, convert_encoding_errors
 from ._integers import IntegerDeclarations, convert_integers
 from ._scan import ScanResult, concatenate_pages, decode_page
 from ._scheduler import MAX_INLINE_ROW_COUNT, AsyncioScheduler, Scheduler
-from ._search import Search, SearchOptions, decode_search_result, fill_batch_request, fill_search_request
+from ._search import (
+    Search,
+    SearchOptions,
+    decode_search_result,
+    fill_batch_request,
+    fill_search_request,
+    select_output_attributes,
+)
 from ._session import Session
 from ._transport import Response, Transport
 from ._types import (
@@ -36,6 +44,7 @@ from ._types import (
     Shard,
     Snapshot,
     SnapshotSchedule,
+    TextOperator,
     VectorType,
     WriteResult,
 )
@@ -412,11 +421,11 @@ class AsyncClient:
         expected_id: str = "",
         **options: Unpack[SearchOptions],
     ) -> SearchResult:
-        """Return the top_k nearest neighbors of vector, or of the stored row with key. See SearchOptions."""
+        """Return the top_k best hits for vector, for the stored row with key, or for text. See SearchOptions."""
         request = api.SearchRequest(collection=collection, consistency=consistency, expected_id=expected_id)
         fill_search_request(request, vector, **options)
         response = await self._run_read("Search", request, api.SearchResponse, positions)
-        decode = functools.partial(decode_search_result, response, request.include_vector)
+        decode = functools.partial(decode_search_result, response, request)
         return (await self._decode_results(collection, response.position, len(response.hits), lambda: [decode()]))[0]
 
     async def batch_search(
@@ -441,7 +450,7 @@ class AsyncClient:
             response.position,
             sum(len(result.hits) for result in response.results),
             lambda: [
-                decode_search_result(result, search.include_vector)
+                decode_search_result(result, search)
                 for result, search in zip(response.results, request.searches, strict=True)
             ],
         )
@@ -478,6 +487,9 @@ class AsyncClient:
         limit: int | None = None,
         cursor: str = "",
         include_vector: bool = False,
+        order_by: str | None = None,
+        descending: bool = False,
+        output_attributes: Iterable[str] | None = None,
         positions: Iterable[str] = (),
         consistency: Consistency = "bounded",
         expected_id: str = "",
@@ -485,7 +497,10 @@ class AsyncClient:
         """Return the rows that match the CEL expression filter: all of them, or with limit one page of at most 10,000.
 
         A page's next_cursor, passed as cursor, continues the scan, and is empty on the last page. Each key that lives
-        throughout a scan is returned once. Rows have no meaningful order.
+        throughout a scan is returned once, unless a write changes its order_by value.
+
+        With order_by, rows ascend by that attribute, or descend with descending, and then ascend by key. Rows without
+        a string, number or boolean there come last. output_attributes is that of SearchOptions.
         """
         request = api.ScanRequest(
             collection=collection,
@@ -493,10 +508,13 @@ class AsyncClient:
             limit=_MAX_REQUEST_ROW_COUNT if limit is None else limit,
             cursor=cursor,
             include_vector=include_vector,
+            order_by=order_by,
+            descending=descending,
             use_attributes_json=True,
             consistency=consistency,
             expected_id=expected_id,
         )
+        select_output_attributes(request, output_attributes)
         position_list, pages = conversion.convert_strings("positions", positions), list[ScanResult]()
         while not pages or (limit is None and request.cursor):
             pages.append(await self._read_page(request, position_list))
@@ -508,16 +526,33 @@ class AsyncClient:
         collection: str,
         *,
         filter: str | None = None,
+        text: str | None = None,
+        text_operator: TextOperator | None = None,
+        facets: Iterable[str] = (),
+        facet_limit: int | None = None,
         positions: Iterable[str] = (),
         consistency: Consistency = "bounded",
         expected_id: str = "",
     ) -> CountResult:
-        """Return the number of live keys, or of those that match the CEL expression filter."""
+        """Return the number of live keys that match the CEL expression filter and the words of text, if those are set.
+
+        For each attribute in facets, it also counts the facet_limit (default 20) most frequent values among them.
+        """
         request = api.CountRequest(
-            collection=collection, filter=filter, consistency=consistency, expected_id=expected_id
+            collection=collection,
+            filter=filter,
+            text=text,
+            text_operator=text_operator,
+            facets=conversion.convert_strings("facets", facets),
+            facet_limit=facet_limit,
+            consistency=consistency,
+            expected_id=expected_id,
         )
         response = await self._run_read("Count", request, api.CountResponse, positions)
-        return CountResult(response.row_count, response.position)
+        integer_names: list[str] = []
+        if response.facets:
+            integer_names = await self._integers.fetch_names(collection, response.position, self._start_call())
+        return decode_count_result(response, integer_names)
 
     async def list_shards(self, collection: str) -> list[Shard]:
         """Return the placement and progress of every shard, in index order."""

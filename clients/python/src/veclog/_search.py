@@ -11,7 +11,7 @@ from . import _conversion as conversion
 from . import veclog_pb2 as api
 from ._attributes import decode_attributes
 from ._errors import InvalidArgumentError
-from ._types import QueryNodeProfile, SearchResult
+from ._types import QueryNodeProfile, SearchResult, TextOperator
 from ._vectors import extract_vectors
 
 
@@ -20,6 +20,12 @@ class SearchOptions(TypedDict, total=False):
 
     Attributes:
         key: Search with the vector of this stored row.
+        text: Words to find in the collection's text index, ranked by BM25. With a vector or key, the two rankings
+            are fused by reciprocal rank.
+        text_operator: "or" (default) matches a row with any of the words, and "and" a row with all.
+        rank_by: A CEL number over `distance`, `text_score` and `attributes`. It reorders the best candidate_count
+            rows, or all matches with exact.
+        candidate_count: The length of each ranking that is fused or reordered; default 1,000.
         top_k: The most hits; default 10.
         filter: A CEL expression over `attributes` and `key`, applied before top-k.
         max_distance: An inclusive bound on the distance of a hit.
@@ -28,8 +34,8 @@ class SearchOptions(TypedDict, total=False):
         offset: Skip this many hits. offset + top_k is at most 16,384. On a collection with an index, it needs
             page_token or exact.
         page_token: The next_page_token of the previous page, which must have ended at offset. The skipped hits are then
-            exactly those that the earlier pages returned, even if the rows or the index have changed. The collection,
-            vector, key, filter, max_distance, group_by and group_size must be those of that page.
+            exactly those that the earlier pages returned, even if the rows or the index have changed. The collection
+            and the options that select, rank or group rows must be those of that page.
         group_by: An attribute, such as "shoot" or "camera.make". Of the rows with one value, only the nearest
             group_size are hits. A row without a string, number or boolean there is not limited.
         group_size: Default 1.
@@ -39,6 +45,10 @@ class SearchOptions(TypedDict, total=False):
     """
 
     key: str | None
+    text: str | None
+    text_operator: TextOperator | None
+    rank_by: str | None
+    candidate_count: int | None
     top_k: int
     filter: str | None
     max_distance: float | None
@@ -59,13 +69,18 @@ class Search(SearchOptions, total=False):
     vector: ArrayLike | None
 
 
+def select_output_attributes(request: api.SearchRequest | api.ScanRequest, names: Iterable[str] | None) -> None:
+    """Make request return the attributes with names. None selects all."""
+    if names is not None:
+        request.output_attributes.extend(conversion.convert_strings("output_attributes", names))
+        request.omit_attributes = not request.output_attributes
+
+
 def fill_search_request(request: api.SearchRequest, vector: ArrayLike | None = None, **options: Any) -> None:
     """Set the fields of request that SearchOptions describes."""
     if unknown_names := options.keys() - SearchOptions.__optional_keys__:
         raise TypeError(f"unexpected search option {min(unknown_names)!r}")
-    if (names := options.get("output_attributes")) is not None:
-        options["output_attributes"] = conversion.convert_strings("output_attributes", names)
-        request.omit_attributes = not options["output_attributes"]
+    select_output_attributes(request, options.pop("output_attributes", None))
     request.MergeFrom(api.SearchRequest(**options))
     if vector is not None:
         request.MergeFromString(conversion.encode_query_vector(vector))
@@ -94,16 +109,19 @@ def _decode_profile(call: api.QueryNodeProfile) -> QueryNodeProfile:
     return QueryNodeProfile(**{field.name: getattr(call, field.name) for field in fields(QueryNodeProfile)})
 
 
-def decode_search_result(response: api.SearchResponse, include_vector: bool) -> SearchResult:
+def decode_search_result(response: api.SearchResponse, request: api.SearchRequest) -> SearchResult:
     """Decode a response, whose hits it may clear."""
-    hits = list(response.hits)
+    hits, scores = list(response.hits), None
+    if request.text or request.rank_by:
+        scores = np.array([hit.score if hit.HasField("score") else np.nan for hit in hits], np.float64)
     return SearchResult(
         keys=[hit.key for hit in hits],
         distances=np.array([hit.distance for hit in hits], np.float32),
         attributes=[decode_attributes(hit) for hit in hits],
         position=response.position,
         exact=response.exact,
-        vectors=extract_vectors(hits) if include_vector else None,
+        vectors=extract_vectors(hits) if request.include_vector else None,
         next_page_token=response.next_page_token,
         profile=[_decode_profile(call) for call in response.profile],
+        scores=scores,
     )

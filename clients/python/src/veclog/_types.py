@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 Metric = Literal["l2", "cosine", "dot"]
 VectorType = Literal["float32", "float16", "bfloat16", "int8"]
 Consistency = Literal["bounded", "strong"]
+TextOperator = Literal["or", "and"]
 IndexState = Literal["untrained", "building", "ready", "unknown"]
 SnapshotKind = Literal["manual", "scheduled", "drop"]
 AttributeValue = str | float | bool | Sequence["AttributeValue | None"] | Mapping[str, "AttributeValue"]
@@ -120,7 +121,7 @@ class QueryNodeProfile:
 
 @dataclass(frozen=True, eq=False)
 class SearchResult:
-    """Hits as columns, ordered by distance and then by key. Iteration yields each Hit."""
+    """Hits as columns, by descending score or else by distance, and then by key. Iteration yields each Hit."""
 
     keys: list[str]
     distances: NDArray[np.float32]
@@ -134,6 +135,8 @@ class SearchResult:
     next_page_token: str = ""
     # With profile, the gateway's calls to query nodes, in the order of their start.
     profile: list[QueryNodeProfile] = field(default_factory=list)
+    # With text or rank_by, one for each of `keys`. It is NaN for a row whose rank_by fails.
+    scores: NDArray[np.float64] | None = None
 
     def __len__(self) -> int:
         return len(self.keys)
@@ -157,12 +160,21 @@ class GetResult:
         return len(self.keys)
 
 
+class FacetValue(NamedTuple):
+    """The exact number of matching rows that have a value, or a list with it."""
+
+    value: str | float | bool
+    row_count: int
+
+
 @dataclass(frozen=True)
 class CountResult:
-    """The number of live keys."""
+    """The number of matching live keys."""
 
     row_count: int
     position: str
+    # The values of each requested attribute, the most frequent first.
+    facets: Mapping[str, list[FacetValue]] = field(default_factory=dict, hash=False)
 
 
 @dataclass(frozen=True)
