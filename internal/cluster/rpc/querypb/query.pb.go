@@ -598,7 +598,7 @@ func (x *SearchRequest) GetReranking() *Reranking {
 // Reranking asks for the candidates of a hybrid search or of one with rank_by. Only the gateway knows their ranks in the collection.
 type Reranking struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// May be empty. It sets Hit.score, which is negative infinity if it fails.
+	// May be empty.
 	RankBy string `protobuf:"bytes,1,opt,name=rank_by,json=rankBy,proto3" json:"rank_by,omitempty"`
 	// The number of hits that the gateway selects. Candidates that are unlikely to be among them have no attributes or vector.
 	// Zero gives all candidates their content.
@@ -875,11 +875,7 @@ type Hit struct {
 	// With is_background: the row's position in its shard.
 	Position uint64 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
 	// As in veclog.v1.Hit, or zero.
-	Score float64 `protobuf:"fixed64,8,opt,name=score,proto3" json:"score,omitempty"`
-	// With reranking: the BM25 score of a row in text_ranking.
-	TextScore float32 `protobuf:"fixed32,40,opt,name=text_score,json=textScore,proto3" json:"text_score,omitempty"`
-	// With reranking: attributes and vector are left out.
-	OmitsContent  bool `protobuf:"varint,41,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
+	Score         float64 `protobuf:"fixed64,8,opt,name=score,proto3" json:"score,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,20 +959,6 @@ func (x *Hit) GetScore() float64 {
 	return 0
 }
 
-func (x *Hit) GetTextScore() float32 {
-	if x != nil {
-		return x.TextScore
-	}
-	return 0
-}
-
-func (x *Hit) GetOmitsContent() bool {
-	if x != nil {
-		return x.OmitsContent
-	}
-	return false
-}
-
 type SearchResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Coverage *Coverage              `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
@@ -990,9 +972,8 @@ type SearchResponse struct {
 	IsQueryVectorOutdated bool `protobuf:"varint,5,opt,name=is_query_vector_outdated,json=isQueryVectorOutdated,proto3" json:"is_query_vector_outdated,omitempty"`
 	// A node of feature version 4 reports none.
 	Cost *SearchCost `protobuf:"bytes,7,opt,name=cost,proto3" json:"cost,omitempty"`
-	// With reranking, hits has the candidates in no order, and these have the indexes of each ranking's rows in it, the best first.
-	VectorRanking []uint32 `protobuf:"varint,40,rep,packed,name=vector_ranking,json=vectorRanking,proto3" json:"vector_ranking,omitempty"`
-	TextRanking   []uint32 `protobuf:"varint,41,rep,packed,name=text_ranking,json=textRanking,proto3" json:"text_ranking,omitempty"`
+	// With reranking, hits are in no order.
+	Candidates    *Candidates `protobuf:"bytes,40,opt,name=candidates,proto3" json:"candidates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,18 +1050,91 @@ func (x *SearchResponse) GetCost() *SearchCost {
 	return nil
 }
 
-func (x *SearchResponse) GetVectorRanking() []uint32 {
+func (x *SearchResponse) GetCandidates() *Candidates {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+// Candidates describes the hits of a search with reranking.
+type Candidates struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The indexes of each ranking's rows among the hits, the best first. text_scores[i] belongs to text_ranking[i].
+	VectorRanking []uint32  `protobuf:"varint,1,rep,packed,name=vector_ranking,json=vectorRanking,proto3" json:"vector_ranking,omitempty"`
+	TextRanking   []uint32  `protobuf:"varint,2,rep,packed,name=text_ranking,json=textRanking,proto3" json:"text_ranking,omitempty"`
+	TextScores    []float32 `protobuf:"fixed32,3,rep,packed,name=text_scores,json=textScores,proto3" json:"text_scores,omitempty"`
+	// With rank_by, the score of each hit. It is negative infinity if the expression fails.
+	Scores []float64 `protobuf:"fixed64,4,rep,packed,name=scores,proto3" json:"scores,omitempty"`
+	// The hits before this index have no attributes or vector, and a distance only if vector_ranking or max_distance needs it.
+	FirstContentIndex uint32 `protobuf:"varint,5,opt,name=first_content_index,json=firstContentIndex,proto3" json:"first_content_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Candidates) Reset() {
+	*x = Candidates{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Candidates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Candidates) ProtoMessage() {}
+
+func (x *Candidates) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Candidates.ProtoReflect.Descriptor instead.
+func (*Candidates) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Candidates) GetVectorRanking() []uint32 {
 	if x != nil {
 		return x.VectorRanking
 	}
 	return nil
 }
 
-func (x *SearchResponse) GetTextRanking() []uint32 {
+func (x *Candidates) GetTextRanking() []uint32 {
 	if x != nil {
 		return x.TextRanking
 	}
 	return nil
+}
+
+func (x *Candidates) GetTextScores() []float32 {
+	if x != nil {
+		return x.TextScores
+	}
+	return nil
+}
+
+func (x *Candidates) GetScores() []float64 {
+	if x != nil {
+		return x.Scores
+	}
+	return nil
+}
+
+func (x *Candidates) GetFirstContentIndex() uint32 {
+	if x != nil {
+		return x.FirstContentIndex
+	}
+	return 0
 }
 
 // SearchCost is what all attempts of a search have taken. veclog.v1.QueryNodeProfile describes the fields.
@@ -1098,7 +1152,7 @@ type SearchCost struct {
 
 func (x *SearchCost) Reset() {
 	*x = SearchCost{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1164,7 @@ func (x *SearchCost) String() string {
 func (*SearchCost) ProtoMessage() {}
 
 func (x *SearchCost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1177,7 @@ func (x *SearchCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCost.ProtoReflect.Descriptor instead.
 func (*SearchCost) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SearchCost) GetMethod() SearchMethod {
@@ -1182,7 +1236,7 @@ type SearchCall struct {
 
 func (x *SearchCall) Reset() {
 	*x = SearchCall{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1248,7 @@ func (x *SearchCall) String() string {
 func (*SearchCall) ProtoMessage() {}
 
 func (x *SearchCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1261,7 @@ func (x *SearchCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCall.ProtoReflect.Descriptor instead.
 func (*SearchCall) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SearchCall) GetId() uint64 {
@@ -1240,7 +1294,7 @@ type SearchCalls struct {
 
 func (x *SearchCalls) Reset() {
 	*x = SearchCalls{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1306,7 @@ func (x *SearchCalls) String() string {
 func (*SearchCalls) ProtoMessage() {}
 
 func (x *SearchCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1319,7 @@ func (x *SearchCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCalls.ProtoReflect.Descriptor instead.
 func (*SearchCalls) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SearchCalls) GetCalls() []*SearchCall {
@@ -1289,7 +1343,7 @@ type SearchResult struct {
 
 func (x *SearchResult) Reset() {
 	*x = SearchResult{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1355,7 @@ func (x *SearchResult) String() string {
 func (*SearchResult) ProtoMessage() {}
 
 func (x *SearchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1368,7 @@ func (x *SearchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
 func (*SearchResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SearchResult) GetId() uint64 {
@@ -1354,7 +1408,7 @@ type SearchResults struct {
 
 func (x *SearchResults) Reset() {
 	*x = SearchResults{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1420,7 @@ func (x *SearchResults) String() string {
 func (*SearchResults) ProtoMessage() {}
 
 func (x *SearchResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1433,7 @@ func (x *SearchResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResults.ProtoReflect.Descriptor instead.
 func (*SearchResults) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SearchResults) GetResults() []*SearchResult {
@@ -1402,7 +1456,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1468,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1481,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetRequest) GetSelection() *Selection {
@@ -1481,7 +1535,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1547,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1560,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Row) GetKey() string {
@@ -1556,7 +1610,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1622,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1635,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetResponse) GetCoverage() *Coverage {
@@ -1618,7 +1672,7 @@ type ScanCursor struct {
 
 func (x *ScanCursor) Reset() {
 	*x = ScanCursor{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1684,7 @@ func (x *ScanCursor) String() string {
 func (*ScanCursor) ProtoMessage() {}
 
 func (x *ScanCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1697,7 @@ func (x *ScanCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanCursor.ProtoReflect.Descriptor instead.
 func (*ScanCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanCursor) GetShard() uint32 {
@@ -1688,7 +1742,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1754,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1767,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanRequest) GetSelection() *Selection {
@@ -1786,7 +1840,7 @@ type ScanOrder struct {
 
 func (x *ScanOrder) Reset() {
 	*x = ScanOrder{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1852,7 @@ func (x *ScanOrder) String() string {
 func (*ScanOrder) ProtoMessage() {}
 
 func (x *ScanOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1865,7 @@ func (x *ScanOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanOrder.ProtoReflect.Descriptor instead.
 func (*ScanOrder) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanOrder) GetAttribute() string {
@@ -1856,7 +1910,7 @@ type OrderedPage struct {
 
 func (x *OrderedPage) Reset() {
 	*x = OrderedPage{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1922,7 @@ func (x *OrderedPage) String() string {
 func (*OrderedPage) ProtoMessage() {}
 
 func (x *OrderedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1935,7 @@ func (x *OrderedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedPage.ProtoReflect.Descriptor instead.
 func (*OrderedPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OrderedPage) GetRows() []*Row {
@@ -1919,7 +1973,7 @@ type ShardPage struct {
 
 func (x *ShardPage) Reset() {
 	*x = ShardPage{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +1985,7 @@ func (x *ShardPage) String() string {
 func (*ShardPage) ProtoMessage() {}
 
 func (x *ShardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +1998,7 @@ func (x *ShardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPage.ProtoReflect.Descriptor instead.
 func (*ShardPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardPage) GetRows() []*Row {
@@ -1980,7 +2034,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2046,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2059,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScanResponse) GetCoverage() *Coverage {
@@ -2050,7 +2104,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2116,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2129,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadChangesRequest) GetSelection() *Selection {
@@ -2143,7 +2197,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2209,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2222,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Change) GetKey() string {
@@ -2226,7 +2280,7 @@ type ShardChanges struct {
 
 func (x *ShardChanges) Reset() {
 	*x = ShardChanges{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2292,7 @@ func (x *ShardChanges) String() string {
 func (*ShardChanges) ProtoMessage() {}
 
 func (x *ShardChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2305,7 @@ func (x *ShardChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
 func (*ShardChanges) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardChanges) GetChanges() []*Change {
@@ -2287,7 +2341,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2353,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2366,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadChangesResponse) GetCoverage() *Coverage {
@@ -2338,7 +2392,7 @@ type WaitForChangesRequest struct {
 
 func (x *WaitForChangesRequest) Reset() {
 	*x = WaitForChangesRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2404,7 @@ func (x *WaitForChangesRequest) String() string {
 func (*WaitForChangesRequest) ProtoMessage() {}
 
 func (x *WaitForChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2417,7 @@ func (x *WaitForChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForChangesRequest.ProtoReflect.Descriptor instead.
 func (*WaitForChangesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WaitForChangesRequest) GetSelection() *Selection {
@@ -2382,7 +2436,7 @@ type WaitForChangesResponse struct {
 
 func (x *WaitForChangesResponse) Reset() {
 	*x = WaitForChangesResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2448,7 @@ func (x *WaitForChangesResponse) String() string {
 func (*WaitForChangesResponse) ProtoMessage() {}
 
 func (x *WaitForChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2461,7 @@ func (x *WaitForChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForChangesResponse.ProtoReflect.Descriptor instead.
 func (*WaitForChangesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WaitForChangesResponse) GetCoverage() *Coverage {
@@ -2432,7 +2486,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2498,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[30]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2511,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CountRequest) GetSelection() *Selection {
@@ -2515,7 +2569,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2581,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[31]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2594,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CountResponse) GetCoverage() *Coverage {
@@ -2580,7 +2634,7 @@ type FacetCounts struct {
 
 func (x *FacetCounts) Reset() {
 	*x = FacetCounts{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2646,7 @@ func (x *FacetCounts) String() string {
 func (*FacetCounts) ProtoMessage() {}
 
 func (x *FacetCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[32]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2659,7 @@ func (x *FacetCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetCounts.ProtoReflect.Descriptor instead.
 func (*FacetCounts) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FacetCounts) GetTerms() [][]byte {
@@ -2646,7 +2700,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2712,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[33]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2725,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetStatusRequest) GetCollectionId() uint64 {
@@ -2709,7 +2763,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[34]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2775,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[34]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2788,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardStatus) GetCollectionId() uint64 {
@@ -2842,7 +2896,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[35]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2908,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[35]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2921,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetStatusResponse) GetShards() []*ShardStatus {
@@ -2919,7 +2973,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[36]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +2985,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[36]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +2998,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *IndexStatus) GetCollectionId() uint64 {
@@ -3006,7 +3060,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[37]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3072,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[37]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3085,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LocateKeyRequest) GetCollectionId() uint64 {
@@ -3066,7 +3120,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[38]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3132,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[38]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3145,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LocateKeyResponse) GetStatus() *ShardStatus {
@@ -3138,7 +3192,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[39]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3204,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[39]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3217,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExportShardRequest) GetSelection() *Selection {
@@ -3184,7 +3238,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[40]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3250,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[40]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3263,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExportShardResponse) GetAppliedPosition() uint64 {
@@ -3234,7 +3288,7 @@ type GetLoadRequest struct {
 
 func (x *GetLoadRequest) Reset() {
 	*x = GetLoadRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[41]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3300,7 @@ func (x *GetLoadRequest) String() string {
 func (*GetLoadRequest) ProtoMessage() {}
 
 func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[41]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3313,7 @@ func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadRequest.ProtoReflect.Descriptor instead.
 func (*GetLoadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{42}
 }
 
 type GetLoadResponse struct {
@@ -3278,7 +3332,7 @@ type GetLoadResponse struct {
 
 func (x *GetLoadResponse) Reset() {
 	*x = GetLoadResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[42]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3344,7 @@ func (x *GetLoadResponse) String() string {
 func (*GetLoadResponse) ProtoMessage() {}
 
 func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[42]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3357,7 @@ func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadResponse.ProtoReflect.Descriptor instead.
 func (*GetLoadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetLoadResponse) GetCoreTimeNs() int64 {
@@ -3409,7 +3463,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x1d\n" +
 	"\n" +
 	"word_count\x18\x03 \x01(\x04R\twordCount\x12!\n" +
-	"\fmatch_counts\x18\x04 \x03(\x04R\vmatchCounts\"\xfd\x01\n" +
+	"\fmatch_counts\x18\x04 \x03(\x04R\vmatchCounts\"\xb9\x01\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\bdistance\x18\x02 \x01(\x02R\bdistance\x12\x1e\n" +
@@ -3419,19 +3473,25 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x06vector\x18\x04 \x01(\fR\x06vector\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\fR\x05group\x12\x1a\n" +
 	"\bposition\x18\a \x01(\x04R\bposition\x12\x14\n" +
-	"\x05score\x18\b \x01(\x01R\x05score\x12\x1d\n" +
-	"\n" +
-	"text_score\x18( \x01(\x02R\ttextScore\x12#\n" +
-	"\romits_content\x18) \x01(\bR\fomitsContentJ\x04\b\x06\x10\a\"\xed\x02\n" +
+	"\x05score\x18\b \x01(\x01R\x05scoreJ\x04\b\x06\x10\a\"\xdd\x02\n" +
 	"\x0eSearchResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
 	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\x12%\n" +
 	"\x0eis_approximate\x18\x03 \x01(\bR\risApproximate\x12\"\n" +
 	"\rqueue_wait_ns\x18\x04 \x01(\x04R\vqueueWaitNs\x127\n" +
 	"\x18is_query_vector_outdated\x18\x05 \x01(\bR\x15isQueryVectorOutdated\x12,\n" +
-	"\x04cost\x18\a \x01(\v2\x18.veclog.query.SearchCostR\x04cost\x12%\n" +
-	"\x0evector_ranking\x18( \x03(\rR\rvectorRanking\x12!\n" +
-	"\ftext_ranking\x18) \x03(\rR\vtextRankingJ\x04\b\x06\x10\a\"\xd5\x01\n" +
+	"\x04cost\x18\a \x01(\v2\x18.veclog.query.SearchCostR\x04cost\x128\n" +
+	"\n" +
+	"candidates\x18( \x01(\v2\x18.veclog.query.CandidatesR\n" +
+	"candidatesJ\x04\b\x06\x10\a\"\xbf\x01\n" +
+	"\n" +
+	"Candidates\x12%\n" +
+	"\x0evector_ranking\x18\x01 \x03(\rR\rvectorRanking\x12!\n" +
+	"\ftext_ranking\x18\x02 \x03(\rR\vtextRanking\x12\x1f\n" +
+	"\vtext_scores\x18\x03 \x03(\x02R\n" +
+	"textScores\x12\x16\n" +
+	"\x06scores\x18\x04 \x03(\x01R\x06scores\x12.\n" +
+	"\x13first_content_index\x18\x05 \x01(\rR\x11firstContentIndex\"\xd5\x01\n" +
 	"\n" +
 	"SearchCost\x122\n" +
 	"\x06method\x18\x01 \x01(\x0e2\x1a.veclog.query.SearchMethodR\x06method\x12\x19\n" +
@@ -3661,7 +3721,7 @@ func file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_querypb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(SearchMethod)(0),              // 0: veclog.query.SearchMethod
 	(*Selection)(nil),              // 1: veclog.query.Selection
@@ -3674,41 +3734,42 @@ var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(*TextStatisticsResponse)(nil), // 8: veclog.query.TextStatisticsResponse
 	(*Hit)(nil),                    // 9: veclog.query.Hit
 	(*SearchResponse)(nil),         // 10: veclog.query.SearchResponse
-	(*SearchCost)(nil),             // 11: veclog.query.SearchCost
-	(*SearchCall)(nil),             // 12: veclog.query.SearchCall
-	(*SearchCalls)(nil),            // 13: veclog.query.SearchCalls
-	(*SearchResult)(nil),           // 14: veclog.query.SearchResult
-	(*SearchResults)(nil),          // 15: veclog.query.SearchResults
-	(*GetRequest)(nil),             // 16: veclog.query.GetRequest
-	(*Row)(nil),                    // 17: veclog.query.Row
-	(*GetResponse)(nil),            // 18: veclog.query.GetResponse
-	(*ScanCursor)(nil),             // 19: veclog.query.ScanCursor
-	(*ScanRequest)(nil),            // 20: veclog.query.ScanRequest
-	(*ScanOrder)(nil),              // 21: veclog.query.ScanOrder
-	(*OrderedPage)(nil),            // 22: veclog.query.OrderedPage
-	(*ShardPage)(nil),              // 23: veclog.query.ShardPage
-	(*ScanResponse)(nil),           // 24: veclog.query.ScanResponse
-	(*ReadChangesRequest)(nil),     // 25: veclog.query.ReadChangesRequest
-	(*Change)(nil),                 // 26: veclog.query.Change
-	(*ShardChanges)(nil),           // 27: veclog.query.ShardChanges
-	(*ReadChangesResponse)(nil),    // 28: veclog.query.ReadChangesResponse
-	(*WaitForChangesRequest)(nil),  // 29: veclog.query.WaitForChangesRequest
-	(*WaitForChangesResponse)(nil), // 30: veclog.query.WaitForChangesResponse
-	(*CountRequest)(nil),           // 31: veclog.query.CountRequest
-	(*CountResponse)(nil),          // 32: veclog.query.CountResponse
-	(*FacetCounts)(nil),            // 33: veclog.query.FacetCounts
-	(*GetStatusRequest)(nil),       // 34: veclog.query.GetStatusRequest
-	(*ShardStatus)(nil),            // 35: veclog.query.ShardStatus
-	(*GetStatusResponse)(nil),      // 36: veclog.query.GetStatusResponse
-	(*IndexStatus)(nil),            // 37: veclog.query.IndexStatus
-	(*LocateKeyRequest)(nil),       // 38: veclog.query.LocateKeyRequest
-	(*LocateKeyResponse)(nil),      // 39: veclog.query.LocateKeyResponse
-	(*ExportShardRequest)(nil),     // 40: veclog.query.ExportShardRequest
-	(*ExportShardResponse)(nil),    // 41: veclog.query.ExportShardResponse
-	(*GetLoadRequest)(nil),         // 42: veclog.query.GetLoadRequest
-	(*GetLoadResponse)(nil),        // 43: veclog.query.GetLoadResponse
-	nil,                            // 44: veclog.query.GetStatusResponse.TermIndexErrorsEntry
-	nil,                            // 45: veclog.query.GetLoadResponse.RunTimesNsEntry
+	(*Candidates)(nil),             // 11: veclog.query.Candidates
+	(*SearchCost)(nil),             // 12: veclog.query.SearchCost
+	(*SearchCall)(nil),             // 13: veclog.query.SearchCall
+	(*SearchCalls)(nil),            // 14: veclog.query.SearchCalls
+	(*SearchResult)(nil),           // 15: veclog.query.SearchResult
+	(*SearchResults)(nil),          // 16: veclog.query.SearchResults
+	(*GetRequest)(nil),             // 17: veclog.query.GetRequest
+	(*Row)(nil),                    // 18: veclog.query.Row
+	(*GetResponse)(nil),            // 19: veclog.query.GetResponse
+	(*ScanCursor)(nil),             // 20: veclog.query.ScanCursor
+	(*ScanRequest)(nil),            // 21: veclog.query.ScanRequest
+	(*ScanOrder)(nil),              // 22: veclog.query.ScanOrder
+	(*OrderedPage)(nil),            // 23: veclog.query.OrderedPage
+	(*ShardPage)(nil),              // 24: veclog.query.ShardPage
+	(*ScanResponse)(nil),           // 25: veclog.query.ScanResponse
+	(*ReadChangesRequest)(nil),     // 26: veclog.query.ReadChangesRequest
+	(*Change)(nil),                 // 27: veclog.query.Change
+	(*ShardChanges)(nil),           // 28: veclog.query.ShardChanges
+	(*ReadChangesResponse)(nil),    // 29: veclog.query.ReadChangesResponse
+	(*WaitForChangesRequest)(nil),  // 30: veclog.query.WaitForChangesRequest
+	(*WaitForChangesResponse)(nil), // 31: veclog.query.WaitForChangesResponse
+	(*CountRequest)(nil),           // 32: veclog.query.CountRequest
+	(*CountResponse)(nil),          // 33: veclog.query.CountResponse
+	(*FacetCounts)(nil),            // 34: veclog.query.FacetCounts
+	(*GetStatusRequest)(nil),       // 35: veclog.query.GetStatusRequest
+	(*ShardStatus)(nil),            // 36: veclog.query.ShardStatus
+	(*GetStatusResponse)(nil),      // 37: veclog.query.GetStatusResponse
+	(*IndexStatus)(nil),            // 38: veclog.query.IndexStatus
+	(*LocateKeyRequest)(nil),       // 39: veclog.query.LocateKeyRequest
+	(*LocateKeyResponse)(nil),      // 40: veclog.query.LocateKeyResponse
+	(*ExportShardRequest)(nil),     // 41: veclog.query.ExportShardRequest
+	(*ExportShardResponse)(nil),    // 42: veclog.query.ExportShardResponse
+	(*GetLoadRequest)(nil),         // 43: veclog.query.GetLoadRequest
+	(*GetLoadResponse)(nil),        // 44: veclog.query.GetLoadResponse
+	nil,                            // 45: veclog.query.GetStatusResponse.TermIndexErrorsEntry
+	nil,                            // 46: veclog.query.GetLoadResponse.RunTimesNsEntry
 }
 var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	2,  // 0: veclog.query.Selection.probe_set:type_name -> veclog.query.ProbeSet
@@ -3721,71 +3782,72 @@ var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	3,  // 7: veclog.query.TextStatisticsResponse.coverage:type_name -> veclog.query.Coverage
 	3,  // 8: veclog.query.SearchResponse.coverage:type_name -> veclog.query.Coverage
 	9,  // 9: veclog.query.SearchResponse.hits:type_name -> veclog.query.Hit
-	11, // 10: veclog.query.SearchResponse.cost:type_name -> veclog.query.SearchCost
-	0,  // 11: veclog.query.SearchCost.method:type_name -> veclog.query.SearchMethod
-	4,  // 12: veclog.query.SearchCall.request:type_name -> veclog.query.SearchRequest
-	12, // 13: veclog.query.SearchCalls.calls:type_name -> veclog.query.SearchCall
-	10, // 14: veclog.query.SearchResult.response:type_name -> veclog.query.SearchResponse
-	14, // 15: veclog.query.SearchResults.results:type_name -> veclog.query.SearchResult
-	1,  // 16: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
-	3,  // 17: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
-	17, // 18: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
-	17, // 19: veclog.query.GetResponse.tombstones:type_name -> veclog.query.Row
-	1,  // 20: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
-	19, // 21: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
-	21, // 22: veclog.query.ScanRequest.order:type_name -> veclog.query.ScanOrder
-	17, // 23: veclog.query.OrderedPage.rows:type_name -> veclog.query.Row
-	17, // 24: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
-	19, // 25: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
-	3,  // 26: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
-	23, // 27: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
-	22, // 28: veclog.query.ScanResponse.ordered_page:type_name -> veclog.query.OrderedPage
-	1,  // 29: veclog.query.ReadChangesRequest.selection:type_name -> veclog.query.Selection
-	26, // 30: veclog.query.ShardChanges.changes:type_name -> veclog.query.Change
-	3,  // 31: veclog.query.ReadChangesResponse.coverage:type_name -> veclog.query.Coverage
-	27, // 32: veclog.query.ReadChangesResponse.shards:type_name -> veclog.query.ShardChanges
-	1,  // 33: veclog.query.WaitForChangesRequest.selection:type_name -> veclog.query.Selection
-	3,  // 34: veclog.query.WaitForChangesResponse.coverage:type_name -> veclog.query.Coverage
-	1,  // 35: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
-	6,  // 36: veclog.query.CountRequest.text:type_name -> veclog.query.TextQuery
-	3,  // 37: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
-	33, // 38: veclog.query.CountResponse.facets:type_name -> veclog.query.FacetCounts
-	35, // 39: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
-	37, // 40: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
-	44, // 41: veclog.query.GetStatusResponse.term_index_errors:type_name -> veclog.query.GetStatusResponse.TermIndexErrorsEntry
-	35, // 42: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
-	1,  // 43: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
-	17, // 44: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
-	45, // 45: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
-	4,  // 46: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	13, // 47: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
-	16, // 48: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	31, // 49: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	7,  // 50: veclog.query.Query.GetTextStatistics:input_type -> veclog.query.TextStatisticsRequest
-	20, // 51: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
-	25, // 52: veclog.query.Query.ReadChanges:input_type -> veclog.query.ReadChangesRequest
-	29, // 53: veclog.query.Query.WaitForChanges:input_type -> veclog.query.WaitForChangesRequest
-	40, // 54: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
-	34, // 55: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	38, // 56: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	42, // 57: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
-	10, // 58: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	15, // 59: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
-	18, // 60: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	32, // 61: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	8,  // 62: veclog.query.Query.GetTextStatistics:output_type -> veclog.query.TextStatisticsResponse
-	24, // 63: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
-	28, // 64: veclog.query.Query.ReadChanges:output_type -> veclog.query.ReadChangesResponse
-	30, // 65: veclog.query.Query.WaitForChanges:output_type -> veclog.query.WaitForChangesResponse
-	41, // 66: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
-	36, // 67: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	39, // 68: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	43, // 69: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
-	58, // [58:70] is the sub-list for method output_type
-	46, // [46:58] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	12, // 10: veclog.query.SearchResponse.cost:type_name -> veclog.query.SearchCost
+	11, // 11: veclog.query.SearchResponse.candidates:type_name -> veclog.query.Candidates
+	0,  // 12: veclog.query.SearchCost.method:type_name -> veclog.query.SearchMethod
+	4,  // 13: veclog.query.SearchCall.request:type_name -> veclog.query.SearchRequest
+	13, // 14: veclog.query.SearchCalls.calls:type_name -> veclog.query.SearchCall
+	10, // 15: veclog.query.SearchResult.response:type_name -> veclog.query.SearchResponse
+	15, // 16: veclog.query.SearchResults.results:type_name -> veclog.query.SearchResult
+	1,  // 17: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
+	3,  // 18: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
+	18, // 19: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
+	18, // 20: veclog.query.GetResponse.tombstones:type_name -> veclog.query.Row
+	1,  // 21: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
+	20, // 22: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
+	22, // 23: veclog.query.ScanRequest.order:type_name -> veclog.query.ScanOrder
+	18, // 24: veclog.query.OrderedPage.rows:type_name -> veclog.query.Row
+	18, // 25: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
+	20, // 26: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
+	3,  // 27: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
+	24, // 28: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
+	23, // 29: veclog.query.ScanResponse.ordered_page:type_name -> veclog.query.OrderedPage
+	1,  // 30: veclog.query.ReadChangesRequest.selection:type_name -> veclog.query.Selection
+	27, // 31: veclog.query.ShardChanges.changes:type_name -> veclog.query.Change
+	3,  // 32: veclog.query.ReadChangesResponse.coverage:type_name -> veclog.query.Coverage
+	28, // 33: veclog.query.ReadChangesResponse.shards:type_name -> veclog.query.ShardChanges
+	1,  // 34: veclog.query.WaitForChangesRequest.selection:type_name -> veclog.query.Selection
+	3,  // 35: veclog.query.WaitForChangesResponse.coverage:type_name -> veclog.query.Coverage
+	1,  // 36: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
+	6,  // 37: veclog.query.CountRequest.text:type_name -> veclog.query.TextQuery
+	3,  // 38: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
+	34, // 39: veclog.query.CountResponse.facets:type_name -> veclog.query.FacetCounts
+	36, // 40: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
+	38, // 41: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
+	45, // 42: veclog.query.GetStatusResponse.term_index_errors:type_name -> veclog.query.GetStatusResponse.TermIndexErrorsEntry
+	36, // 43: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
+	1,  // 44: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
+	18, // 45: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
+	46, // 46: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
+	4,  // 47: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	14, // 48: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
+	17, // 49: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	32, // 50: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	7,  // 51: veclog.query.Query.GetTextStatistics:input_type -> veclog.query.TextStatisticsRequest
+	21, // 52: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
+	26, // 53: veclog.query.Query.ReadChanges:input_type -> veclog.query.ReadChangesRequest
+	30, // 54: veclog.query.Query.WaitForChanges:input_type -> veclog.query.WaitForChangesRequest
+	41, // 55: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	35, // 56: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	39, // 57: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	43, // 58: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
+	10, // 59: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	16, // 60: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
+	19, // 61: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	33, // 62: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	8,  // 63: veclog.query.Query.GetTextStatistics:output_type -> veclog.query.TextStatisticsResponse
+	25, // 64: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
+	29, // 65: veclog.query.Query.ReadChanges:output_type -> veclog.query.ReadChangesResponse
+	31, // 66: veclog.query.Query.WaitForChanges:output_type -> veclog.query.WaitForChangesResponse
+	42, // 67: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	37, // 68: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	40, // 69: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	44, // 70: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
+	59, // [59:71] is the sub-list for method output_type
+	47, // [47:59] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_querypb_query_proto_init() }
@@ -3794,14 +3856,14 @@ func file_internal_cluster_rpc_querypb_query_proto_init() {
 		return
 	}
 	file_internal_cluster_rpc_querypb_query_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_cluster_rpc_querypb_query_proto_msgTypes[34].OneofWrappers = []any{}
+	file_internal_cluster_rpc_querypb_query_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_querypb_query_proto_rawDesc), len(file_internal_cluster_rpc_querypb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
