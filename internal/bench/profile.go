@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// saveProfiles writes CPU profiles of the second half of a load that starts now.
+// saveProfiles writes CPU profiles, and allocation profiles of the nodes, of the second half of a load that starts now.
 func (c *cluster) saveProfiles(ctx context.Context, outputDirectory string, loadDuration time.Duration) error {
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return err
@@ -23,13 +23,15 @@ func (c *cluster) saveProfiles(ctx context.Context, outputDirectory string, load
 	}
 	var group errgroup.Group
 	for _, node := range c.listNodes() {
-		group.Go(func() error {
-			profile, err := c.fetchPath(ctx, node.AdminAddress, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", duration.Seconds()))
-			if err != nil {
-				return fmt.Errorf("profile node %s: %w", node.Name, err)
-			}
-			return os.WriteFile(filepath.Join(outputDirectory, node.Name+".pprof"), profile, 0o644)
-		})
+		for kind, extension := range map[string]string{"profile": ".pprof", "allocs": ".allocs"} {
+			group.Go(func() error {
+				profile, err := c.fetchPath(ctx, node.AdminAddress, fmt.Sprintf("/debug/pprof/%s?seconds=%.0f", kind, duration.Seconds()))
+				if err != nil {
+					return fmt.Errorf("profile node %s: %w", node.Name, err)
+				}
+				return os.WriteFile(filepath.Join(outputDirectory, node.Name+extension), profile, 0o644)
+			})
+		}
 	}
 	group.Go(func() error { return saveOwnProfile(ctx, filepath.Join(outputDirectory, "generator.pprof"), duration) })
 	return group.Wait()
