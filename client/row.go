@@ -2,9 +2,9 @@ package client
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
@@ -37,7 +37,8 @@ type insertEncoder struct {
 	packedType *vectortype.Type
 }
 
-var insertEncoders = sync.Pool{New: func() any { return new(insertEncoder) }}
+// insertEncoders is divided by the row count.
+var insertEncoders bufferpool.SizeClasses[insertEncoder]
 
 // encodeRequest returns a request that is valid until release.
 func (e *insertEncoder) encodeRequest(collection string, rows []Row) (*veclogv1.InsertRequest, *Error) {
@@ -115,7 +116,7 @@ func canPackVectors(rows []Row, vectorType vectortype.Type) bool {
 func (e *insertEncoder) release() {
 	if cap(e.packedVectors)+cap(e.encodedAttributes) <= maxPooledRequestSize && len(e.messages) <= MaxRowCount {
 		clear(e.messages)
-		insertEncoders.Put(e)
+		insertEncoders.Put(len(e.messages), e)
 	}
 }
 

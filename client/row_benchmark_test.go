@@ -18,7 +18,7 @@ func BenchmarkEncodeAttributes(b *testing.B) {
 	rows := slices.Repeat([]Row{{Key: "key", Attributes: values}}, rowCount)
 	b.ReportAllocs()
 	for b.Loop() {
-		encoder := insertEncoders.Get().(*insertEncoder)
+		encoder := insertEncoders.Get(len(rows))
 		request, failure := encoder.encodeRequest("photos", rows)
 		require.Nil(b, failure)
 		_, err := request.MarshalVT()

@@ -27,7 +27,7 @@ type WriteResult struct {
 // Insert inserts rows, replacing those with the same keys. It succeeds only if every row is durable;
 // otherwise the *Error lists the rows that are not. If rows repeats a key, the last occurrence wins.
 func (c *Client) Insert(ctx context.Context, collection string, rows []Row, optionList ...WriteOption) (WriteResult, error) {
-	encoder := insertEncoders.Get().(*insertEncoder)
+	encoder := insertEncoders.Get(len(rows))
 	defer encoder.release()
 	request, failure := encoder.encodeRequest(collection, rows)
 	if failure != nil {

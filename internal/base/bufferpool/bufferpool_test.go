@@ -28,3 +28,15 @@ func TestBufferCountFollowsUsersNotProcessors(t *testing.T) {
 	}
 	require.LessOrEqual(t, bufferCount.Load(), int64(userCount))
 }
+
+func TestSmallUsesNeverReceiveLargeBuffers(t *testing.T) {
+	var pool SizeClasses[[]byte]
+	for range 100 {
+		for _, size := range []int{100, 1, 0, 64} {
+			buffer := pool.Get(size)
+			require.LessOrEqual(t, len(*buffer), 2*size)
+			*buffer = make([]byte, max(size, len(*buffer)))
+			pool.Put(size, buffer)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 )
@@ -52,10 +53,15 @@ func fitClassifier(rows [][]float32, classes []int, random *rand.Rand) *Classifi
 	return c
 }
 
-// ClassifyVector returns the class of vector, from 0.
+// ClassifyVector returns the class of a unit vector, from 0.
 func (c *Classifier) ClassifyVector(vector []float32) int {
 	for c.direction != nil {
-		if computeDotProduct(vector, c.direction) < c.threshold {
+		// A direction is the difference of two unit vectors, so this bounds the error of the estimate.
+		product, maxError := estimateDotProduct(vector, c.direction), 0x1p-22*float64(len(vector))
+		if math.Abs(product-c.threshold) <= maxError {
+			product = computeDotProduct(vector, c.direction)
+		}
+		if product < c.threshold {
 			c = c.lower
 		} else {
 			c = c.upper

@@ -102,7 +102,7 @@ func (d *Dataset) fillPhoto(output []float32, id versionID, photoSeed uint64) Ve
 		shoot = FindShoot(id.key)
 	}
 	source := d.selectSource(id.sequence, mixBits(mixBits(shoot.FirstIndex)))
-	shoot.FillPhoto(output, source, photoSeed)
+	shoot.fillCachedPhoto(output, source, photoSeed)
 	return source
 }
 
@@ -162,8 +162,5 @@ func mixBits(value uint64) uint64 {
 
 // NormalizeVector scales vector, which must not be zero, to unit length.
 func NormalizeVector(vector []float32) {
-	scale := float32(1 / math.Sqrt(computeDotProduct(vector, vector)))
-	for index := range vector {
-		vector[index] *= scale
-	}
+	scaleValues(vector, float32(1/math.Sqrt(computeDotProduct(vector, vector))))
 }

@@ -14,3 +14,9 @@ func computeDotProductPortable(first, second []float32) float64 {
 	}
 	return sum0 + sum1 + sum2 + sum3
 }
+
+func scaleValuesPortable(values []float32, scale float32) {
+	for index := range values {
+		values[index] *= scale
+	}
+}

@@ -72,7 +72,7 @@ func (f Filter) FormatExpression() string {
 	}
 	for _, keyword := range f.Keywords {
 		if keyword != 0 {
-			tests = append(tests, fmt.Sprintf("%q in attributes.%s", listKeywordNames()[keyword], KeywordAttribute))
+			tests = append(tests, fmt.Sprintf("%q in attributes.%s", appendKeyword(nil, keyword), KeywordAttribute))
 		}
 	}
 	if f.Contributor != 0 {

@@ -15,8 +15,8 @@ type precision struct {
 	minNormal, subnormalStep float64
 }
 
-// roundValues rounds to the nearest value, and ties to even.
-func (p precision) roundValues(values []float32) {
+// roundValuesPortable rounds to the nearest value, and ties to even.
+func (p precision) roundValuesPortable(values []float32) {
 	// The bits of a magnitude are ordered like its value.
 	minNormalBits, shift := math.Float32bits(float32(p.minNormal)), p.droppedBitCount%32
 	mask := uint32(1)<<shift - 1

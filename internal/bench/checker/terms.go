@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 )
 
@@ -46,30 +45,34 @@ func DrawTerm(source rand.Source) uint32 {
 
 // Draw replaces k by distinct random keywords.
 func (k *Keywords) Draw(source rand.Source) {
+	// A keyword whose bit is clear has not been drawn.
+	var drawnBits [16]uint64
 	for count := 0; count < len(k); {
-		if k[count] = DrawTerm(source); !slices.Contains(k[:count], k[count]) {
-			count++
+		keyword := DrawTerm(source)
+		if word, bit := &drawnBits[keyword/64%16], uint64(1)<<(keyword%64); *word&bit == 0 || !slices.Contains(k[:count], keyword) {
+			k[count], count, *word = keyword, count+1, *word|bit
 		}
 	}
 }
 
-// Format returns the value of KeywordAttribute.
-func (k *Keywords) Format() []any {
-	names, values := listKeywordNames(), make([]any, len(k))
+// Format returns the value of KeywordAttribute. The names share one allocation. A table of them would miss the cache for most keywords.
+func (k *Keywords) Format() []string {
+	var ends [KeywordCount]int
+	buffer := make([]byte, 0, KeywordCount*len("word200000"))
 	for index, keyword := range k {
-		values[index] = names[keyword]
+		buffer = appendKeyword(buffer, keyword)
+		ends[index] = len(buffer)
 	}
-	return values
-}
-
-// listKeywordNames returns the name of each keyword as an interface value, so that a row needs no allocation for it.
-var listKeywordNames = sync.OnceValue(func() []any {
-	names := make([]any, TermCount+1)
-	for keyword := range names {
-		names[keyword] = "word" + strconv.Itoa(keyword)
+	names, text, start := make([]string, len(k)), string(buffer), 0
+	for index, end := range ends {
+		names[index], start = text[start:end], end
 	}
 	return names
-})
+}
+
+func appendKeyword(buffer []byte, keyword uint32) []byte {
+	return strconv.AppendUint(append(buffer, "word"...), uint64(keyword), 10)
+}
 
 func formatContributor(contributor uint32) string {
 	return "contributor-" + strconv.Itoa(int(contributor))

@@ -1,13 +1,18 @@
 package checker
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 )
 
 func TestTermsFollowZipfDistribution(t *testing.T) {
@@ -172,4 +177,20 @@ func BenchmarkMarketplaceRow(b *testing.B) {
 		c.FillVector(vector, sequence, sequence)
 		c.getAttributes(versionID{sequence, sequence}, vector)
 	}
+}
+
+// Earlier generators have preloaded collections that `bench verify` must still recognize.
+func TestMarketplaceRowsKeepTheirContent(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skip("other architectures fuse the multiplications that fit the projection")
+	}
+	checker := newChecker(Config{Seed: 1, Dimension: 768, ShardCount: 4, VectorType: "float16", HasAttributes: true, HasSubjects: true, HasTerms: true, HasShoots: true})
+	checker.SetDrift(synthetic.New(2, 768), 0.25)
+	digest, vector := xxhash.New(), make([]float32, 768)
+	for index := range uint64(3000) {
+		id := versionID{index, 1 + index*7}
+		checker.FillVector(vector, id.key, id.sequence)
+		fmt.Fprint(digest, vector, checker.getAttributes(id, vector))
+	}
+	require.Equal(t, uint64(0xb45b65e382fe0e3a), digest.Sum64())
 }

@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 )
@@ -32,7 +32,7 @@ type Session struct {
 	client     *client.Client
 	collection string
 	dimension  int
-	buffers    sync.Pool
+	buffers    bufferpool.SizeClasses[rowBuffer]
 }
 
 // NewSession returns a session on a collection that holds no key with config.KeyPrefix.
@@ -41,9 +41,7 @@ func NewSession(veclog *client.Client, collection string, config checker.Config)
 	if config.Source == nil {
 		config.Source = synthetic.New(config.Seed, config.Dimension)
 	}
-	s := &Session{Checker: checker.New(config), client: veclog, collection: collection, dimension: config.Dimension}
-	s.buffers.New = func() any { return new(rowBuffer) }
-	return s
+	return &Session{Checker: checker.New(config), client: veclog, collection: collection, dimension: config.Dimension}
 }
 
 // Consistency selects the guarantee that a read requests and is checked against.
@@ -85,8 +83,8 @@ type rowBuffer struct {
 
 // SendInsert sends and ends an insert that the caller has begun.
 func (s *Session) SendInsert(ctx context.Context, write *checker.Write, options ...client.WriteOption) (WriteResult, error) {
-	buffer := s.buffers.Get().(*rowBuffer)
-	defer s.buffers.Put(buffer)
+	buffer := s.buffers.Get(len(write.Keys))
+	defer s.buffers.Put(len(write.Keys), buffer)
 	buffer.rows = buffer.rows[:0]
 	buffer.vectors = slices.Grow(buffer.vectors[:0], len(write.Keys)*s.dimension)
 	for index, key := range write.Keys {
