@@ -40,3 +40,15 @@ func TestSmallUsesNeverReceiveLargeBuffers(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeBufferIsReusedUntilItIsCollected(t *testing.T) {
+	var pool Pool[bool]
+	// A sync.Pool drops some buffers under the race detector.
+	for pool.PutUntilCollected(new(true)); !*pool.Get(); {
+		pool.PutUntilCollected(new(true))
+	}
+	pool.PutUntilCollected(new(true))
+	runtime.GC()
+	runtime.GC()
+	require.False(t, *pool.Get())
+}

@@ -70,10 +70,14 @@ func (s *searcher) guardReads(views postings.Views, search func() error) error {
 	})
 }
 
-// returnSearcher keeps buffers for the next search, unless an unusual search has made them large.
+// returnSearcher keeps buffers for the next search. Those that a deep search has made large last only while they are in frequent use.
 func (l *layerSet) returnSearcher(buffers *searcher) {
-	if !buffers.isInterrupted && buffers.GetByteCount() <= maxIdleSearcherSize {
+	switch {
+	case buffers.isInterrupted:
+	case buffers.GetByteCount() <= maxIdleSearcherSize:
 		l.searchers.Put(buffers)
+	default:
+		l.searchers.PutUntilCollected(buffers)
 	}
 }
 
