@@ -63,7 +63,7 @@ type termCase struct {
 }
 
 func hasKeyword(attributes map[string]any, keyword string) bool {
-	return slices.Contains(attributes["keywords"].([]any), any(keyword))
+	return slices.Contains(attributes["keywords"].([]string), keyword)
 }
 
 var termCases = map[string]termCase{
