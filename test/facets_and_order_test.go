@@ -209,7 +209,7 @@ func TestSearchPageFieldsNeedFeatureVersion5(t *testing.T) {
 	holdEmptyClusterAtVersion(t, cluster, feature.Version4)
 	api := newHTTPAPI(t, cluster)
 	api.post("", `{"name": "photos", "dimension": 2, "metric": "l2", "shard_count": 2}`, http.StatusOK)
-	for _, call := range [][2]string{{"count", `{"facets": ["a"]}`}, {"scan", `{"order_by": "a"}`}, {"scan", `{"output_attributes": ["a"]}`}} {
+	for _, call := range [][2]string{{"count", `{"facets": ["a"]}`}, {"scan", `{"order_by": "a"}`}, {"scan", `{"output_attributes": ["a"]}`}, {"search", `{"key": "a", "rank_by": "1"}`}} {
 		api.requireRejection("/photos/"+call[0], call[1], http.StatusBadRequest, "feature version 4")
 	}
 }

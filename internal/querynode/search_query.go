@@ -33,6 +33,8 @@ type searchQuery struct {
 	returnsProbeSet bool
 	// row is nil unless the search is by a key of its shards.
 	row *queryRow
+	// handoff is nil unless the search is the first stage of a reranking.
+	handoff *candidateHandoff
 	// deadline may be zero.
 	deadline time.Time
 	// terms is the term index of the collection, and method that of the current plannedAttempt.

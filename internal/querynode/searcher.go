@@ -77,7 +77,12 @@ func (q *searchQuery) buildOutcome(hits []replica.Hit, err error, lookup *termLo
 	if err := checkCorruption(views); err != nil {
 		return newFailure(err)
 	}
-	response, err := buildResponse(coverage, hits, q)
+	var response *querypb.SearchResponse
+	if q.handoff != nil {
+		response, err = q.handoff.holdHits(coverage, hits, views)
+	} else {
+		response, err = buildResponse(coverage, hits, q)
+	}
 	if err == nil {
 		response.IsQueryVectorOutdated = q.row.isOutdated(coverage, func(index int) *replica.View { return views[index] })
 	}

@@ -80,6 +80,9 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 	}
 	query.deadline, _ = ctx.Deadline()
 	query.row = findQueryRow(request.Key, query.Vector, shards, collection.schema.ShardCount)
+	if request.Reranking != nil {
+		return n.runReranking(ctx, collection, shards, new(query), request.Reranking)
+	}
 	return n.runSearch(ctx, collection.indexes, shards, query)
 }
 

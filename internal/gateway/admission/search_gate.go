@@ -41,6 +41,7 @@ const (
 	SearchIsGrouped
 	SearchIsInBatch
 	SearchHasText
+	SearchIsReranked
 	SearchKindCount = 1 << iota
 )
 

@@ -58,7 +58,7 @@ func TestEncodersAgreeWithTheStandardOnes(t *testing.T) {
 		}
 		rows, err := NewRows(fetchedEnvelope, "rows", ConvertRows(t.Context(), storedRows, vectortype.Float32))
 		require.NoError(t, err)
-		hits, err := NewRows(foundEnvelope, "hits", ConvertHits(t.Context(), storedHits, vectortype.Float32))
+		hits, err := NewRows(foundEnvelope, "hits", ConvertHits(t.Context(), storedHits, false, vectortype.Float32))
 		require.NoError(t, err)
 		batch := &veclogv1.BatchSearchResponse{Results: []*veclogv1.SearchResponse{found, found}, Position: written.Position}
 		for expected, response := range map[proto.Message]RowResponse{fetched: rows, found: hits, batch: NewBatch([]*Rows{hits, hits}, written.Position)} {

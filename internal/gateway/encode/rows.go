@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"iter"
+	"math"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -95,14 +96,14 @@ func ConvertRows(ctx context.Context, rows []*querypb.Row, storedType vectortype
 	}
 }
 
-// ConvertHits is ConvertRows for hits.
-func ConvertHits(ctx context.Context, hits []*querypb.Hit, storedType vectortype.Type) RowSequence {
+// ConvertHits is ConvertRows for hits. With hasScores, each has its score, unless that is the infinity of a failed rank_by.
+func ConvertHits(ctx context.Context, hits []*querypb.Hit, hasScores bool, storedType vectortype.Type) RowSequence {
 	vectors := newVectorWriter(ctx, storedType)
 	return func(yield func(rowMessage, []byte) bool) {
 		message := &veclogv1.Hit{}
 		for _, hit := range hits {
 			message.Vector, message.Float16Vector, message.Bfloat16Vector = vectors.convertVector(hit.Vector)
-			if message.Score = nil; hit.Score != 0 {
+			if message.Score = nil; hasScores && !math.IsInf(hit.Score, 0) {
 				message.Score = &hit.Score
 			}
 			if message.Key, message.Distance = hit.Key, hit.Distance; !yield(message, hit.Attributes) {
@@ -130,12 +131,12 @@ func NewRows(envelope generatedMessage, rowsFieldName protoreflect.Name, rows Ro
 }
 
 // NewHits is NewRows for the search of ctx. The measurement of a response converts every hit, so a gRPC call keeps the result if it is small.
-func NewHits(ctx context.Context, envelope *veclogv1.SearchResponse, hits []*querypb.Hit, storedType vectortype.Type) (*Rows, error) {
+func NewHits(ctx context.Context, envelope *veclogv1.SearchResponse, hits []*querypb.Hit, hasScores bool, storedType vectortype.Type) (*Rows, error) {
 	maxKeptSize := 0
 	if grpc.ServerTransportStreamFromContext(ctx) != nil {
 		maxKeptSize = encodingBufferSize
 	}
-	return measureRows(envelope, "hits", ConvertHits(ctx, hits, storedType), maxKeptSize)
+	return measureRows(envelope, "hits", ConvertHits(ctx, hits, hasScores, storedType), maxKeptSize)
 }
 
 // measureRows keeps the encoding of a response of at most maxKeptSize.

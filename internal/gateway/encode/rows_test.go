@@ -21,13 +21,13 @@ func TestOnlyASmallGRPCResponseKeepsItsEncoding(t *testing.T) {
 	grpcContext := grpc.NewContextWithServerTransportStream(t.Context(), struct{ grpc.ServerTransportStream }{})
 	for hitCount, isKept := range map[int]bool{0: true, 60: true, 70: false, 200: false} {
 		envelope, hits := &veclogv1.SearchResponse{Position: "token"}, slices.Repeat([]*querypb.Hit{{Key: "key", Distance: 1, Attributes: stored}}, hitCount)
-		converted, err := NewHits(t.Context(), envelope, hits, vectortype.Float32)
+		converted, err := NewHits(t.Context(), envelope, hits, false, vectortype.Float32)
 		require.NoError(t, err)
 		require.Nil(t, converted.encoded)
 		expected, err := converted.MarshalVT()
 		require.NoError(t, err)
 
-		response, err := NewHits(grpcContext, envelope, hits, vectortype.Float32)
+		response, err := NewHits(grpcContext, envelope, hits, false, vectortype.Float32)
 		require.NoError(t, err)
 		require.Equal(t, isKept, response.encoded != nil)
 		actual, err := response.MarshalVT()

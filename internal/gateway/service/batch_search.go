@@ -31,7 +31,7 @@ func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchR
 	concurrency := min(maxBatchConcurrency, len(request.Searches))
 	for _, search := range request.Searches {
 		// The searches in flight take at most the memory of the largest single search.
-		concurrency = min(concurrency, limits.MaxTopK/countReadHits(search))
+		concurrency = min(concurrency, limits.MaxTopK/max(countReadHits(search), countCandidates(search)))
 	}
 	results, positions := make([]*encode.Rows, len(request.Searches)), make([]string, len(request.Searches))
 	reservations := admission.GetReservation(ctx).Split(len(request.Searches))

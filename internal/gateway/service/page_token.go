@@ -77,6 +77,9 @@ func computeQueryHash(request *veclogv1.SearchRequest) uint64 {
 	if request.Text != "" {
 		data = append(binary.LittleEndian.AppendUint64(data, xxhash.Sum64String(request.Text)), cmp.Or(request.TextOperator, "or")...)
 	}
+	if isReranked(request) {
+		data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, xxhash.Sum64String(request.RankBy)), uint64(countCandidates(request)))
+	}
 	return xxhash.Sum64(data)
 }
 
@@ -94,8 +97,8 @@ func decodePageToken(collectionID uint64, request *veclogv1.SearchRequest) (page
 		return pageToken{}, apierror.NewInvalid("page_token: the token belongs to the collection with ID %s, and this search reads ID %s; start again from the first page",
 			shard.FormatCollectionID(token.collectionID), shard.FormatCollectionID(collectionID))
 	case token.queryHash != expected.queryHash:
-		return pageToken{}, apierror.NewInvalid("page_token: the token belongs to another query; send the vector or key, text, filter, max_distance, group_by and group_size " +
-			"of its page unchanged, or start again from the first page")
+		return pageToken{}, apierror.NewInvalid("page_token: the token belongs to another query; send the vector or key, text, rank_by, candidate_count, filter, " +
+			"max_distance, group_by and group_size of its page unchanged, or start again from the first page")
 	// After a short page, a caller may count either its hits or its top_k.
 	case offset < len(token.hits) || offset > token.nextOffset:
 		return pageToken{}, apierror.NewInvalid("offset: value is %d, expected %d, where the page of page_token ended", offset, token.nextOffset)

@@ -71,6 +71,8 @@ type hitRead struct {
 	hasIndex bool
 	// asksForAllHits makes each node return topK hits, whatever its share.
 	asksForAllHits bool
+	// reranking replaces that of query. It is nil exactly if that is.
+	reranking *querypb.Reranking
 	// hits is the merge of the latest responses.
 	hits []*querypb.Hit
 }
@@ -102,7 +104,7 @@ func (h *hitRead) buildRequest(selection *querypb.Selection) *querypb.SearchRequ
 		topK = vector.ComputeSampleCapacity(topK, share)
 	}
 	request := &querypb.SearchRequest{
-		Selection: selection, PackedVector: h.packedVector, Text: query.Text, Key: query.Key, TopK: uint32(topK),
+		Selection: selection, PackedVector: h.packedVector, Text: query.Text, Reranking: h.reranking, Key: query.Key, TopK: uint32(topK),
 		Filter: query.Filter, MaxDistance: query.MaxDistance, GroupBy: query.GroupBy, GroupSize: query.GroupSize,
 		Exact: query.Exact || !h.hasIndex, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground,
 		IncludeVector: query.IncludeVector, OutputAttributes: query.OutputAttributes, OmitAttributes: query.OmitAttributes,
@@ -115,6 +117,9 @@ func (h *hitRead) buildRequest(selection *querypb.Selection) *querypb.SearchRequ
 
 // mergeResponses is a fanout.Query.Refine.
 func (h *hitRead) mergeResponses(responses []nodeHits) fanout.SendFunc[nodeHits] {
+	if h.reranking != nil {
+		return h.mergeCandidates(responses)
+	}
 	lists := make([]hitList, len(responses))
 	for index, response := range responses {
 		lists[index] = hitList{response.Hits, len(response.Hits) >= response.topK}
@@ -129,15 +134,20 @@ func (h *hitRead) mergeResponses(responses []nodeHits) fanout.SendFunc[nodeHits]
 
 // findBestHits returns the topK nearest rows of read.Shards, which only an exact query may limit. It ignores the selection and the
 // top_k of query. The caller may also set the Rows, ExpectedWait and IsRefusable of read.
+// With query.Reranking, topK is the length of each ranking, and the result has its hit_count best hits.
 func (r *reader) findBestHits(ctx context.Context, route *fanout.ReadRoute, query *querypb.SearchRequest, topK int, read fanout.Query[nodeHits]) (searchResult, error) {
-	// With group_by, other nodes can hold nearer rows of the groups of all of a node's hits.
-	hits := &hitRead{query: query, topK: topK, shardCount: len(read.Shards), hasIndex: r.hasIndex(route), asksForAllHits: query.GroupBy != ""}
+	// With group_by, other nodes can hold nearer rows of the groups of all of a node's hits. The rankings of candidates have no groups.
+	isGrouped := query.GroupBy != "" && query.Reranking == nil
+	hits := &hitRead{
+		query: query, topK: topK, shardCount: len(read.Shards), hasIndex: r.hasIndex(route),
+		asksForAllHits: isGrouped || query.Reranking.GetRanksAllMatches(), reranking: query.Reranking,
+	}
 	// A node would round the vector to the stored type anyway, so the smaller encoding changes no result.
 	if r.Catalog.GetState().FeatureVersion >= feature.Version5 {
 		hits.packedVector = route.Space.Type.AppendEncoded(nil, query.Vector)
 	}
 	read.Send, read.StartInStream, read.Refine, read.IsBackground = hits.sendCall, hits.startCallInStream, hits.mergeResponses, query.IsBackground
-	if read.UsesIndex = r.usesIndex(route, query.Exact); read.UsesIndex && query.GroupBy == "" {
+	if read.UsesIndex = r.usesIndex(route, query.Exact); read.UsesIndex && !isGrouped {
 		read.AcceptsProbeSet, read.QueryHash = true, xxhash.Sum64(vector.AsBytes(query.Vector))
 	}
 	responses, position, err := fanout.ReadShards(ctx, r.Reader, route, read)

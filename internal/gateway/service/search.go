@@ -74,6 +74,9 @@ func getSearchGate(route *fanout.ReadRoute, request *veclogv1.SearchRequest, kin
 	if request.Text != "" {
 		kind |= admission.SearchHasText
 	}
+	if isReranked(request) {
+		kind |= admission.SearchIsReranked
+	}
 	return &route.SearchGates[kind]
 }
 
@@ -102,7 +105,7 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 	if request.IncludeVector {
 		vectorSize = route.Space.GetVectorSize()
 	}
-	reservation, err := fanout.ReserveRows(ctx, route, request.SearchRequest, offset+topK, vectorSize)
+	reservation, err := fanout.ReserveRows(ctx, route, request.SearchRequest, offset+topK+countCandidates(request.SearchRequest)/candidatesPerRow, vectorSize)
 	if err != nil {
 		return nil, "", err
 	}
@@ -115,6 +118,11 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 	slices.Sort(query.OutputAttributes)
 	if request.GroupBy != "" {
 		query.GroupBy, query.GroupSize = request.GroupBy, cmp.Or(request.GetGroupSize(), 1)
+	}
+	rankingLength := offset + topK
+	if isReranked(request.SearchRequest) {
+		query.Reranking = &querypb.Reranking{RankBy: request.RankBy, HitCount: uint32(offset + topK), RanksAllMatches: ranksAllMatches(request.SearchRequest)}
+		rankingLength = max(rankingLength, countCandidates(request.SearchRequest))
 	}
 	var trace *fanout.Trace
 	effort := r.RecallMeter.RaiseEffort(route.Schema.Id, query)
@@ -131,7 +139,7 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 		if request.Profile {
 			ctx, trace = fanout.StartTrace(ctx)
 		}
-		best, err = r.findBestHits(ctx, route, query, offset+topK, fanout.Query[nodeHits]{
+		best, err = r.findBestHits(ctx, route, query, rankingLength, fanout.Query[nodeHits]{
 			Shards: route.AllShards, Rows: reservation, ExpectedWait: permit.ExpectedWait, IsRefusable: !request.isInBatch,
 		})
 		return err
@@ -144,7 +152,7 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 	if best.isQueryVectorOutdated {
 		return nil, "", errQueryVectorOutdated
 	}
-	if r.usesIndex(route, query.Exact) {
+	if r.usesIndex(route, query.Exact) && query.Reranking == nil {
 		answer := best.buildAnswer(offset + topK)
 		answer.Effort = effort
 		r.RecallMeter.RecordSearch(route.Schema.Id, query, answer)
@@ -157,7 +165,7 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 	} else {
 		page = earlierPages.selectUnreturnedHits(best.hits, topK, int(query.GroupSize))
 	}
-	if isByTextAlone(request.SearchRequest) {
+	if isByTextAlone(request.SearchRequest) && query.Reranking == nil {
 		for _, hit := range page {
 			hit.Score, hit.Distance = -float64(hit.Distance), 0
 		}
@@ -166,18 +174,18 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 		Position: best.position, Exact: !best.isApproximate, Profile: trace.BuildProfile(),
 		NextPageToken: earlierPages.appendHits(page, offset+topK).encode(r.Catalog.GetState().FeatureVersion),
 	}
-	response, err := reservation.HoldRows(encode.NewHits(ctx, envelope, page, route.Space.Type))
+	response, err := reservation.HoldRows(encode.NewHits(ctx, envelope, page, request.Text != "" || request.RankBy != "", route.Space.Type))
 	return response, best.position, err
 }
 
 func (r *reader) validateSearch(ctx context.Context, route *fanout.ReadRoute, request *veclogv1.SearchRequest) (validSearch, error) {
-	// The token names the filter as the caller wrote it, so this precedes bindFilter.
+	// The token names the filter and rank_by as the caller wrote them, so this precedes their validation.
 	earlierPages, tokenErr := decodePageToken(route.Schema.Id, request)
 	text, textErr := r.parseText(ctx, route, request.Text, request.TextOperator)
 	return validSearch{SearchRequest: request, earlierPages: earlierPages, text: text}, cmp.Or(
-		refuseUnimplementedFields(request, "rank_by", "candidate_count"),
 		validateHitRange(request), validateQueryVector(route, request), bindFilter(ctx, &request.Filter, route.Attributes), validateTargetRecall(request.TargetRecall),
-		validateGrouping(request, route.Attributes), validateOutputAttributes(request, route.Attributes), tokenErr, r.validateOffset(route, request), textErr)
+		validateGrouping(request, route.Attributes), validateOutputAttributes(request, route.Attributes), r.validateReranking(ctx, route, request),
+		tokenErr, r.validateOffset(route, request), textErr)
 }
 
 func validateHitRange(request *veclogv1.SearchRequest) error {
@@ -194,7 +202,7 @@ func validateHitRange(request *veclogv1.SearchRequest) error {
 }
 
 func isByTextAlone(request *veclogv1.SearchRequest) bool {
-	return request.Text != "" && request.Key == "" && len(request.Vector) == 0
+	return request.Text != "" && !hasQueryVector(request)
 }
 
 func isPagedByOffsetAlone(request *veclogv1.SearchRequest) bool {
@@ -215,8 +223,6 @@ func validateQueryVector(route *fanout.ReadRoute, request *veclogv1.SearchReques
 	case isByTextAlone(request) && request.MaxDistance != nil:
 		return apierror.NewInvalid("max_distance: value is %v, expected none in a search by text alone", *request.MaxDistance)
 	case isByTextAlone(request):
-	case request.Text != "":
-		return refuseUnimplementedFields(request, "vector", "key")
 	case request.Key == "" && len(request.Vector) == 0:
 		return apierror.NewInvalid("vector and key are both empty, expected exactly one of them, or a text")
 	case request.Key != "" && len(request.Vector) > 0:
