@@ -52,6 +52,43 @@ type Condition struct {
 	SkippedKeyHashes []uint64
 }
 
+// SkipRows returns the condition of a write that also omits the rows at the ascending rowIndexes. Those count
+// only the written rows, whose keys have keyHashes.
+func (c Condition) SkipRows(rowIndexes []int, keyHashes []uint64) *Condition {
+	previous := c.SkippedRows
+	c.SkippedRows, c.SkippedKeyHashes = slices.Clone(previous), slices.Clip(c.SkippedKeyHashes)
+	for requestIndex, rowIndex := 0, 0; len(rowIndexes) > 0; requestIndex++ {
+		if previous.Contains(requestIndex) {
+			continue
+		}
+		if rowIndex == rowIndexes[0] {
+			c.SkippedRows.Add(requestIndex)
+			c.SkippedKeyHashes, rowIndexes = append(c.SkippedKeyHashes, keyHashes[rowIndex]), rowIndexes[1:]
+		}
+		rowIndex++
+	}
+	return &c
+}
+
+// RowSkip holds the first argument and the result of Condition.SkipRows.
+type RowSkip struct {
+	RowIndexes []int
+	Condition  *Condition
+}
+
+// RemoveIndexes removes the elements at the ascending indexes, in place.
+func RemoveIndexes[Element any](elements []Element, indexes []int) []Element {
+	remaining := elements[:0]
+	for index, element := range elements {
+		if len(indexes) > 0 && indexes[0] == index {
+			indexes = indexes[1:]
+		} else {
+			remaining = append(remaining, element)
+		}
+	}
+	return remaining
+}
+
 // WriteID identifies one call of a producer.
 type WriteID struct {
 	Producer ProducerID

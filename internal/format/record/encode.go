@@ -90,13 +90,16 @@ func appendRowHeader(buffer []byte, vectorSize int, row *Row) []byte {
 	return append(buffer, operation)
 }
 
-// SelectWrites returns a new record with only the writes at writeIndexes, which must not be empty.
-// A log leader uses it to remove duplicates before the proposal.
-func (r Record) SelectWrites(writeIndexes []int) Record {
+// SelectWrites returns a new record with only the writes at writeIndexes, which must not be empty, and without the
+// rows that skips has for their indexes. A log leader uses it to remove duplicates and outdated rows before the proposal.
+func (r Record) SelectWrites(writeIndexes []int, skips map[int]RowSkip) Record {
 	writes := r.decodeWrites()
 	selected := make([]Write, len(writeIndexes))
 	for index, writeIndex := range writeIndexes {
 		selected[index] = writes[writeIndex]
+		if skip, exists := skips[writeIndex]; exists {
+			selected[index].Rows, selected[index].Condition = RemoveIndexes(selected[index].Rows, skip.RowIndexes), skip.Condition
+		}
 	}
 	return r.Format().Build(selected)
 }

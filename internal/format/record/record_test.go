@@ -65,7 +65,7 @@ func TestRoundTrip(t *testing.T) {
 		checkUnpacking(t, encoded)
 
 		index := rapid.IntRange(0, len(writes)-1).Draw(t, "index")
-		selected := encoded.SelectWrites([]int{index})
+		selected := encoded.SelectWrites([]int{index}, nil)
 		require.Equal(t, writes[index:index+1], selected.decodeWrites())
 		require.LessOrEqual(t, len(selected.Bytes()), writes[index].EncodedSize())
 		require.Len(t, selected.Unpack(new([]byte)).Bytes(), writes[index].EncodedSize())

@@ -262,10 +262,7 @@ func (x *execution) buildProbe(p *part) record.Write {
 func (x *execution) retryWrite(ctx context.Context, p *part) error {
 	reserveKeys := false
 	for attemptCount := 1; !p.isDone; attemptCount++ {
-		keyHash := p.result.Condition.StaleKeyHash
-		// The next attempt skips the row that a higher version has outdated, so such conflicts end without a lock or a reservation.
-		isOutdated := keyHash != 0 && p.write.Condition.Dependency == record.ExceedsVersions
-		if keyHash != 0 && !isOutdated && !reserveKeys {
+		if keyHash := p.result.Condition.StaleKeyHash; keyHash != 0 && !reserveKeys {
 			lock, release, err := x.locks.acquire(ctx, lockID{shard.ID{Collection: x.target.Schema.Id, Index: p.shardIndex}, keyHash})
 			if err != nil {
 				return fmt.Errorf("wait for other writes of the same key: %w", err)
@@ -277,7 +274,7 @@ func (x *execution) retryWrite(ctx context.Context, p *part) error {
 			p.minimumPosition, reserveKeys = max(p.minimumPosition, lock.position), true
 		}
 		// A new tracker rejects every first attempt without a conflict, which is no reason for a reservation.
-		reserveKeys = reserveKeys || attemptCount > 1 && !isOutdated
+		reserveKeys = reserveKeys || attemptCount > 1
 		if err := x.computeWrites(ctx, []*part{p}, nil); err != nil {
 			return err
 		}

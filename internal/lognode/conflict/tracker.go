@@ -7,6 +7,7 @@
 package conflict
 
 import (
+	"hash/maphash"
 	"math"
 	"time"
 
@@ -39,21 +40,35 @@ type Write struct {
 	Condition *record.Condition
 	// KeyHashes holds record.HashKey of each written row.
 	KeyHashes []uint64
-	// Versions holds the version of each written row. It is empty if none has one.
-	Versions []uint64
+	// Versions describes each written row. It is empty if none has a version.
+	Versions []RowVersion
+}
+
+// RowVersion is the version of a row, with a second hash of its key. That hash has a secret seed, so two
+// keys practically never share both.
+type RowVersion struct{ version, fingerprint uint64 }
+
+var fingerprintSeed = maphash.MakeSeed()
+
+// NewRowVersion returns the RowVersion of row.
+func NewRowVersion(row *record.Row) RowVersion {
+	if row.Version == 0 {
+		return RowVersion{}
+	}
+	return RowVersion{row.Version, maphash.Bytes(fingerprintSeed, row.Key)}
 }
 
 // anyVersion conflicts with every conditional write of the key.
 const anyVersion = math.MaxUint64
 
 // getVersion returns the version under which the written row at index is tracked.
-func (w *Write) getVersion(index int) uint64 {
+func (w *Write) getVersion(index int) RowVersion {
 	switch {
 	case w.Header.Producer.IsMirror():
 		// A mirror can also lower a version.
-		return anyVersion
+		return RowVersion{version: anyVersion}
 	case len(w.Versions) == 0:
-		return 0
+		return RowVersion{}
 	default:
 		return w.Versions[index]
 	}
@@ -61,7 +76,10 @@ func (w *Write) getVersion(index int) uint64 {
 
 // keyWrites describes the writes of one generation to the keys with one hash. The maximum makes a hash collision
 // cause at most a needless retry.
-type keyWrites struct{ lastPosition, maxVersion uint64 }
+type keyWrites struct {
+	lastPosition uint64
+	highest      RowVersion
+}
 
 // conflictsWith reports whether the writes invalidate a row with the given version that was computed under condition.
 func (k keyWrites) conflictsWith(condition *record.Condition, version uint64) bool {
@@ -70,9 +88,9 @@ func (k keyWrites) conflictsWith(condition *record.Condition, version uint64) bo
 	}
 	switch condition.Dependency {
 	case record.ExceedsVersions:
-		return k.maxVersion >= version
+		return k.highest.version >= version
 	case record.KeepsVersions:
-		return k.maxVersion > version || k.maxVersion == anyVersion
+		return k.highest.version > version || k.highest.version == anyVersion
 	default:
 		return true
 	}
@@ -141,13 +159,36 @@ func (t *Tracker) Check(write Write, lastPosition uint64, now time.Duration) (de
 	return Accepted, 0
 }
 
+// SkipOutdatedRows removes from write, whose slices it modifies, the rows whose key has got that or a higher version since
+// the read. The gateway would skip them after another read, but on a hot key that costs most writes a second round trip.
+func (t *Tracker) SkipOutdatedRows(write *Write) (skip record.RowSkip) {
+	if write.Condition == nil || write.Condition.Dependency != record.ExceedsVersions {
+		return skip
+	}
+	for index, row := range write.Versions {
+		current, previous := t.current.keys[write.KeyHashes[index]], t.previous.keys[write.KeyHashes[index]]
+		isOutdatedBy := func(k keyWrites) bool {
+			return k.conflictsWith(write.Condition, row.version) && k.highest.fingerprint == row.fingerprint
+		}
+		if (isOutdatedBy(current) || isOutdatedBy(previous)) && max(current.highest.version, previous.highest.version) != anyVersion {
+			skip.RowIndexes = append(skip.RowIndexes, index)
+		}
+	}
+	if len(skip.RowIndexes) > 0 {
+		skip.Condition = write.Condition.SkipRows(skip.RowIndexes, write.KeyHashes)
+		write.Condition = skip.Condition
+		write.KeyHashes, write.Versions = record.RemoveIndexes(write.KeyHashes, skip.RowIndexes), record.RemoveIndexes(write.Versions, skip.RowIndexes)
+	}
+	return skip
+}
+
 // findConflict returns the hash of a key of write that has had a conflicting write since the read.
 func (t *Tracker) findConflict(write *Write) (keyHash uint64, exists bool) {
 	hasConflict := func(hash, version uint64) bool {
 		return t.current.keys[hash].conflictsWith(write.Condition, version) || t.previous.keys[hash].conflictsWith(write.Condition, version)
 	}
 	for index, hash := range write.KeyHashes {
-		if hasConflict(hash, write.getVersion(index)) {
+		if hasConflict(hash, write.getVersion(index).version) {
 			return hash, true
 		}
 	}
@@ -178,7 +219,11 @@ func (t *Tracker) RecordWrite(write Write, lastPosition uint64, now time.Duratio
 		if t.current.keys == nil {
 			t.current.keys = make(map[uint64]keyWrites, len(t.previous.keys))
 		}
-		t.current.keys[hash] = keyWrites{lastPosition + uint64(index) + 1, max(t.current.keys[hash].maxVersion, write.getVersion(index))}
+		highest := t.current.keys[hash].highest
+		if written := write.getVersion(index); written.version >= highest.version {
+			highest = written
+		}
+		t.current.keys[hash] = keyWrites{lastPosition + uint64(index) + 1, highest}
 	}
 }
 

@@ -114,7 +114,7 @@ func TestVersionedWriteConflictsOnlyWithHigherVersions(t *testing.T) {
 	const key, mirroredKey = 1, 2
 	tracker := New(0, 100, 0)
 	// The lower version stands for another key with the same hash.
-	tracker.RecordWrite(Write{KeyHashes: []uint64{key, key}, Versions: []uint64{5, 3}}, 0, 0)
+	tracker.RecordWrite(Write{KeyHashes: []uint64{key, key}, Versions: []RowVersion{{5, 1}, {3, 2}}}, 0, 0)
 	tracker.RecordWrite(Write{Header: record.WriteHeader{Producer: record.NewMirrorProducerID()}, KeyHashes: []uint64{mirroredKey}}, 2, 0)
 	for _, test := range []struct {
 		dependency record.Dependency
@@ -134,11 +134,21 @@ func TestVersionedWriteConflictsOnlyWithHigherVersions(t *testing.T) {
 		{record.DependsOnRows, key, 6, Stale},
 		{record.DependsOnRows, key, 0, Stale},
 	} {
-		write := Write{Condition: &record.Condition{Dependency: test.dependency}, KeyHashes: []uint64{test.keyHash}, Versions: []uint64{test.version}}
+		write := Write{Condition: &record.Condition{Dependency: test.dependency}, KeyHashes: []uint64{test.keyHash}, Versions: []RowVersion{{version: test.version}}}
 		if test.version == 0 {
 			write.Condition.SkippedKeyHashes, write.KeyHashes = write.KeyHashes, nil
 		}
 		decision, _ := tracker.Check(write, 3, 0)
 		require.Equal(t, test.expected, decision, "%+v", test)
 	}
+}
+
+func TestRowIsSkippedOnlyForAVersionOfItsOwnKey(t *testing.T) {
+	tracker := New(0, 100, 0)
+	tracker.RecordWrite(Write{KeyHashes: []uint64{1, 2}, Versions: []RowVersion{{5, 1}, {5, 2}}}, 0, 0)
+	tracker.startGeneration(2, 0)
+	tracker.RecordWrite(Write{Header: record.WriteHeader{Producer: record.NewMirrorProducerID()}, KeyHashes: []uint64{2}}, 2, 0)
+	// The second key only shares the hash of the first, and a mirror may have lowered the version of the third.
+	write := Write{Condition: &record.Condition{Dependency: record.ExceedsVersions}, KeyHashes: []uint64{1, 1, 2}, Versions: []RowVersion{{4, 1}, {4, 9}, {4, 2}}}
+	require.Equal(t, []int{0}, tracker.SkipOutdatedRows(&write).RowIndexes)
 }

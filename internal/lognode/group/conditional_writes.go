@@ -14,7 +14,7 @@ var failureKeyReserved = &failure{code: logpb.Code_CODE_KEY_RESERVED, message: "
 
 // trackRecord returns the shard's conflict tracker and the key hash and the version of each row of r, which are valid
 // until the next call. The tracker is nil, and plain writes cost nothing, unless this leadership has had a recent conditional write.
-func (l *leader) trackRecord(s *shardLog, r record.Record) (tracker *conflict.Tracker, keyHashes, versions []uint64) {
+func (l *leader) trackRecord(s *shardLog, r record.Record) (tracker *conflict.Tracker, keyHashes []uint64, versions []conflict.RowVersion) {
 	state, worker := &l.group.state, l.group.worker
 	if tracker = l.trackers[s]; tracker == nil && r.HasConditions() {
 		tracker = conflict.New(s.retries.GetLastPosition(), max(maxTrackedKeyCount/len(state.shards), 1), state.getLogTime())
@@ -25,7 +25,7 @@ func (l *leader) trackRecord(s *shardLog, r record.Record) (tracker *conflict.Tr
 	}
 	worker.keyHashes, worker.versions = worker.keyHashes[:0], worker.versions[:0]
 	for _, row := range r.RowsWithoutVectors() {
-		worker.keyHashes, worker.versions = append(worker.keyHashes, record.HashKey(row.Key)), append(worker.versions, row.Version)
+		worker.keyHashes, worker.versions = append(worker.keyHashes, record.HashKey(row.Key)), append(worker.versions, conflict.NewRowVersion(&row))
 	}
 	return tracker, worker.keyHashes, worker.versions
 }

@@ -101,9 +101,9 @@ func (l *leader) appendRecord(task *AppendTask) {
 	s := g.state.getShard(task.shardIndex)
 	queued := logentry.Record{Record: task.record, ShardIndex: task.shardIndex, FirstPosition: s.retries.GetLastPosition() + 1}
 	var renewals renewalList
-	if accepted, open := l.assignPositions(s, task, &renewals); len(accepted) > 0 {
-		if len(accepted) < task.record.WriteCount() {
-			queued.Record = task.record.SelectWrites(accepted)
+	if accepted, skips, open := l.assignPositions(s, task, &renewals); len(accepted) > 0 {
+		if len(accepted) < task.record.WriteCount() || len(skips) > 0 {
+			queued.Record = task.record.SelectWrites(accepted, skips)
 		}
 		l.queueRecord(open, queued)
 	}
@@ -127,8 +127,8 @@ func (l *leader) queueRecord(open *batch, queued logentry.Record) {
 }
 
 // assignPositions answers or registers a waiter for each write, and returns the indexes of the new ones.
-// open holds their waiters, and is nil if there are none.
-func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewalList) (accepted []int, open *batch) {
+// skips has the outdated rows of those, by the same index. open holds their waiters, and is nil if there are none.
+func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewalList) (accepted []int, skips map[int]record.RowSkip, open *batch) {
 	g := l.group
 	accepted = g.worker.writeIndexes[:0]
 	logTime := g.state.getLogTime()
@@ -175,14 +175,25 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 		}
 		// A control write counts as a delete, because it may precede one.
 		isDelete := task.record.AreRowsDeletes(endRow-rowCount, endRow)
+		var tracked conflict.Write
+		var skip record.RowSkip
+		if tracker != nil {
+			tracked = conflict.Write{Header: header, Condition: condition, KeyHashes: keyHashes[endRow-rowCount : endRow], Versions: versions[endRow-rowCount : endRow]}
+			skip = tracker.SkipOutdatedRows(&tracked)
+			condition, rowCount = tracked.Condition, len(tracked.KeyHashes)
+		}
 		if refusal := g.host.admission.admitWrite(s, decision, &header, rowCount, isDelete); refusal != nil {
 			task.stream.failWrites(sender.writeID, 1, refusal)
 			continue
 		}
-		if tracker != nil && !l.resolveConflicts(s, tracker, conflict.Write{
-			Header: header, Condition: condition, KeyHashes: keyHashes[endRow-rowCount : endRow], Versions: versions[endRow-rowCount : endRow],
-		}, sender) {
+		if tracker != nil && !l.resolveConflicts(s, tracker, tracked, sender) {
 			continue
+		}
+		if skip.Condition != nil {
+			if skips == nil {
+				skips = map[int]record.RowSkip{}
+			}
+			skips[index] = skip
 		}
 		sender.position = s.retries.GetLastPosition() + uint64(rowCount)
 		if rowCount == 0 {
@@ -197,7 +208,7 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 		acceptWrite(index, sender)
 	}
 	g.worker.writeIndexes = accepted
-	return accepted, open
+	return accepted, skips, open
 }
 
 // answerRetry reports whether the retry table determines the result of the write. It leaves the answer to a

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
@@ -50,10 +51,11 @@ type Worker struct {
 	// noticeQueue includes every messageRouter that holds a commit notice. The notice timer runs while it is not empty.
 	noticeQueue []*messageRouter
 	// These buffers are reused between calls.
-	entryBuffer         []byte
-	decodedRecords      []logentry.Record
-	writeIndexes        []int
-	keyHashes, versions []uint64
+	entryBuffer    []byte
+	decodedRecords []logentry.Record
+	writeIndexes   []int
+	keyHashes      []uint64
+	versions       []conflict.RowVersion
 }
 
 func newWorker(host *Host, index int, seed uint64) *Worker {
