@@ -12,7 +12,7 @@ import (
 func TestPoolRunsAllTasksAtOnceAndKeepsFewGoroutines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := New(t.Context())
-		for _, taskCount := range []int{3, 3, 10 * maxIdleCount} {
+		for _, taskCount := range []int{3, 3, 10 * defaultMaxIdleCount} {
 			var started sync.WaitGroup
 			started.Add(taskCount)
 			for range taskCount {
@@ -22,7 +22,7 @@ func TestPoolRunsAllTasksAtOnceAndKeepsFewGoroutines(t *testing.T) {
 				})
 			}
 			synctest.Wait()
-			require.EqualValues(t, min(taskCount, maxIdleCount), pool.idleCount.Load())
+			require.EqualValues(t, min(taskCount, defaultMaxIdleCount), pool.idleCount.Load())
 		}
 	})
 }

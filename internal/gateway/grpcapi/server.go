@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/goroutinepool"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
@@ -36,11 +37,13 @@ type server struct {
 	timeouts transfer.Timeouts
 	// draining is closed when the gateway starts to shut down.
 	draining <-chan struct{}
+	// blockingWrites runs the streamed writes that need a read.
+	blockingWrites *goroutinepool.Pool
 }
 
 // NewServer returns the public gRPC server. Closing draining ends its write streams.
 func NewServer(api *service.Service, healthServer *health.Server, policy security.Policy, timeouts transfer.Timeouts, draining <-chan struct{}) *grpc.Server {
-	s := &server{service: api, timeouts: timeouts, draining: draining}
+	s := &server{service: api, timeouts: timeouts, draining: draining, blockingWrites: goroutinepool.NewWithIdleLimit(draining, maxIdleWriterCount)}
 	permissions := indexPermissions(api)
 	grpcServer := grpc.NewServer(
 		screenCalls(api, policy, permissions),

@@ -19,6 +19,9 @@ import (
 // streamDrainTimeout is how long a draining stream still accepts the writes that its client had sent.
 const streamDrainTimeout = time.Second
 
+// maxIdleWriterCount covers the single-row writes that one commit ends at the peak rate.
+const maxIdleWriterCount = 1024
+
 // writeStream serves one WriteStream call with two goroutines, however many writes are in flight: one starts
 // the writes, and the other sends the results that the log client's callbacks queue.
 type writeStream struct {
@@ -138,7 +141,7 @@ func (w *streamedWrite) start(message *veclogv1.StreamedWrite) (err error) {
 	case err == nil:
 		w.owner.deadlines.addWrite(w)
 	case errors.Is(err, service.ErrMustBlock):
-		go w.runBlocking(request)
+		w.owner.server.blockingWrites.Go(func() { w.runBlocking(request) })
 		return nil
 	}
 	return err
