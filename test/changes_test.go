@@ -16,6 +16,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -313,4 +314,35 @@ func TestCopiesOfACollectionKeepItsRetentionAndTombstones(t *testing.T) {
 	_, err = c.UndropCollection(t.Context(), collection.Name, "", client.RestoreOptions{})
 	require.NoError(t, err)
 	requireCopy(cluster, collection.Name)
+}
+
+func TestRetentionIsRefusedUntilTheUpgradeCompletes(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
+	holdEmptyClusterAtVersion(t, cluster, feature.Version4)
+	const expected = "tombstone_retention requires feature version 5, but the cluster has 4"
+	_, err := cluster.Client.CreateCollection(t.Context(), client.Collection{Name: "test", Dimension: 2, Metric: client.L2, TombstoneRetention: time.Hour})
+	require.ErrorContains(t, err, expected)
+	collection := cluster.CreateCollection(client.Collection{ShardCount: 1})
+	_, err = cluster.Client.SetTombstoneRetention(t.Context(), collection.Name, time.Hour)
+	require.ErrorContains(t, err, expected)
+}
+
+func TestScopedReadKeyFollowsOnlyItsCollectionAndCannotSetTheRetention(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t)
+	key, err := harness.RunCommand(t, "credentials", "--output-dir", string(c.bundle), "--add-key", "read", "--collections", "photos")
+	require.NoError(t, err)
+	scoped := c.NewClient(client.Config{TLS: c.tlsConfig, APIKey: strings.TrimSpace(key)})
+	for _, name := range []string{"photos", "other"} {
+		c.CreateCollection(client.Collection{Name: name, ShardCount: 1, TombstoneRetention: time.Hour})
+	}
+	harness.WaitUntil(t, "the gateway accepts the key", func() bool {
+		_, err := scoped.Changes(t.Context(), "photos", client.ChangesQuery{})
+		return err == nil
+	})
+	_, err = scoped.Changes(t.Context(), "other", client.ChangesQuery{})
+	require.ErrorIs(t, err, client.ErrAccessDenied)
+	_, err = scoped.SetTombstoneRetention(t.Context(), "photos", 0)
+	require.ErrorIs(t, err, client.ErrAccessDenied)
 }

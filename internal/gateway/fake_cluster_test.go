@@ -264,6 +264,8 @@ func (c *fakeCluster) answerCall(nodeName string, request any) proto.Message {
 			}
 		}
 		return response
+	case *querypb.ReadChangesRequest:
+		return c.readChanges(nodeName, request)
 	case *querypb.ScanRequest:
 		coverage, _ := c.readSelection(nodeName, request.Selection)
 		response := &querypb.ScanResponse{Coverage: coverage}

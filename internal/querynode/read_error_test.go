@@ -53,6 +53,11 @@ func TestEveryReadOfAnUnreadableFileFailsAndReloadsItsShard(t *testing.T) {
 			requireUnavailable(f.node.Scan(ctx, &querypb.ScanRequest{Selection: selection, Limit: 10, Filter: keyFilter.GetExpression()}))
 		},
 		func() {
+			request := &querypb.ReadChangesRequest{Selection: selection, StartPositions: make([]uint64, len(selection.Shards)), SpareCount: 10}
+			request.Limits = make([]uint32, len(selection.Shards))
+			requireUnavailable(f.node.ReadChanges(ctx, request))
+		},
+		func() {
 			requireUnavailable(f.node.LocateKey(ctx, &querypb.LocateKeyRequest{CollectionId: f.schema.Id, Key: makeKey(0, 0)}))
 		},
 		func() {

@@ -41,6 +41,7 @@ var (
 	branchIncrementalRebuild = harness.RegisterBranch("query: replica with rows is rebuilt")
 	branchCollectedSegment   = harness.RegisterBranch("query: segment is deleted before its download")
 	branchViewAcrossHandoff  = harness.RegisterBranch("query: view is held across a handoff")
+	branchExpiredCursor      = harness.RegisterBranch("query: cursor of the change feed expires")
 	branchSpillAcrossHandoff = harness.RegisterBranch("query: spill completes after a handoff")
 
 	branchOmittedNeighbor   = harness.RegisterBranch("index: search omits a neighbor")

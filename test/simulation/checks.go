@@ -21,6 +21,7 @@ func (c *cluster) getBucket() bucket.Shard {
 func (c *cluster) checkView(view replica.View) {
 	c.result.ViewCount++
 	harness.CheckNoError(c.log.CheckView(view))
+	c.readFeedPage(view)
 }
 
 // checkUploadedSegment requires that every writer, even a deposed one, uploads rows of the log, and

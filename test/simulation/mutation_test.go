@@ -8,6 +8,7 @@ import (
 
 const (
 	replicaDirectory  = "querynode/replica/"
+	cursorFile        = "format/changecursor/cursor.go"
 	loaderFile        = "querynode/loader/loader.go"
 	listDirectory     = "querynode/postings/"
 	ownerDirectory    = "flushnode/shardowner/"
@@ -36,6 +37,10 @@ var mutations = []harness.Mutation{
 	harness.Mutate("retention read from an outdated catalog", ownerDirectory+"merge.go", "selectRetainedTombstones(o.ages, retention)", "selectRetainedTombstones(o.ages, min(retention, o.retention.GetRetention()))"),
 	harness.Mutate("dropped tombstone not recorded", ownerDirectory+"retention.go", "max(droppedPosition, committedMerge.droppedTombstonePosition)", "max(droppedPosition, 0)"),
 	harness.Mutate("expired tombstone never dropped", ownerDirectory+"retention.go", "r.purgedPosition < expiredPosition", "false"),
+	harness.Mutate("feed repeats sealed rows from a chunk", replicaDirectory+"changes.go", "max(r.Start, v.Manifest().Checkpoint)", "r.Start"),
+	harness.Mutate("feed skips a write after each page", replicaDirectory+"changes.go", "slices.BinarySearch(batch.Positions, r.Start+1)", "slices.BinarySearch(batch.Positions, r.Start+2)"),
+	harness.Mutate("cursor never expires", cursorFile, "droppedPosition > max(c.Positions[index], c.FirstHeads[index])", "false"),
+	harness.Mutate("cursor forgets its superseding view", cursorFile, "c.SupersedingHeads[index] = applied", ""),
 	harness.Mutate("flush reported before the commit", ownerDirectory+"sealing.go", "{ return m.manifest.Checkpoint }", "{ return m.sealing.buffer.start }"),
 	harness.Mutate("seal at the checkpoint collected", ownerDirectory+"garbage.go", "id.Start < b.manifest.Checkpoint", "id.Start <= b.manifest.Checkpoint"),
 	harness.Mutate("output of a later epoch collected", ownerDirectory+"garbage.go", "id.Epoch < b.manifest.Epoch", "true"),

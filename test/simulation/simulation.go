@@ -74,6 +74,7 @@ type cluster struct {
 	flushedPosition uint64
 
 	snapshotState
+	feed feedConsumer
 
 	objects objectstore.Store
 	// uploadedPositions holds the positions of every segment that was ever stored.

@@ -38,14 +38,23 @@ type Cursor struct {
 	NextIndex uint32
 	// The consumer has received the changes through Positions.
 	Positions []uint64
-	// FirstHeads are the applied positions of the views of the first page. Encode omits those that Positions have reached.
+	// FirstHeads are the applied positions of the views of the first page.
 	FirstHeads []uint64
+	// SupersedingHeads are those of the latest views in which a write was omitted as superseded. An earlier view may lack the
+	// superseding write, so its end would be taken for a complete state. Encode raises both kinds of heads to Positions.
+	SupersedingHeads []uint64
 }
 
 // New returns the cursor before the first page. part must be below both partCount and shardCount.
 func New(collectionID uint64, part, partCount, shardCount uint32) *Cursor {
 	count := (shardCount - part + partCount - 1) / partCount
-	return &Cursor{CollectionID: collectionID, Part: part, PartCount: partCount, Positions: make([]uint64, count), FirstHeads: make([]uint64, count)}
+	c := &Cursor{CollectionID: collectionID, Part: part, PartCount: partCount}
+	c.allocateShards(count)
+	return c
+}
+
+func (c *Cursor) allocateShards(count uint32) {
+	c.Positions, c.FirstHeads, c.SupersedingHeads = make([]uint64, count), make([]uint64, count), make([]uint64, count)
 }
 
 // GetShard returns the shard that index belongs to.
@@ -54,9 +63,22 @@ func (c *Cursor) GetShard(index int) uint32 { return c.Part + uint32(index)*c.Pa
 // GetIndex is the inverse of GetShard.
 func (c *Cursor) GetIndex(shardIndex uint32) int { return int(shardIndex / c.PartCount) }
 
-// GetMinimumPosition returns the position that a view must have applied, and after which it must have dropped no tombstone.
+// GetMinimumPosition returns the position that a view must have applied.
 func (c *Cursor) GetMinimumPosition(index int) uint64 {
-	return max(c.Positions[index], c.FirstHeads[index])
+	return max(c.Positions[index], c.FirstHeads[index], c.SupersedingHeads[index])
+}
+
+// HasExpired reports whether a view that has dropped tombstones through droppedPosition may lack one that the consumer needs.
+func (c *Cursor) HasExpired(index int, droppedPosition uint64) bool {
+	return droppedPosition > max(c.Positions[index], c.FirstHeads[index])
+}
+
+// Advance records that the writes through end have yielded changeCount changes, in a view at the position applied.
+func (c *Cursor) Advance(index int, end uint64, changeCount int, applied uint64) {
+	if end-c.Positions[index] > uint64(changeCount) {
+		c.SupersedingHeads[index] = applied
+	}
+	c.Positions[index] = end
 }
 
 // Encode returns the opaque text of the cursor.
@@ -67,11 +89,15 @@ func (c *Cursor) Encode() string {
 	}
 	data = appendDifferences(data, c.Positions)
 	distances := make([]uint64, len(c.Positions))
-	for index, position := range c.Positions {
-		distances[index] = c.GetMinimumPosition(index) - position
-	}
-	if slices.Max(distances) > 0 {
-		data = appendDifferences(data, distances)
+	for _, heads := range [][]uint64{c.FirstHeads, c.SupersedingHeads} {
+		for index, position := range c.Positions {
+			distances[index] = max(heads[index], position) - position
+		}
+		if slices.Max(distances) == 0 {
+			data = append(data, 0)
+		} else {
+			data = appendDifferences(append(data, 1), distances)
+		}
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
@@ -104,15 +130,22 @@ func Decode(text string) (*Cursor, error) {
 	if c.Part >= c.PartCount || c.NextIndex >= count {
 		return nil, ErrMalformed
 	}
-	c.Positions, c.FirstHeads = make([]uint64, count), make([]uint64, count)
-	if body, err = readDifferences(body, c.Positions); err == nil && len(body) > 0 {
-		body, err = readDifferences(body, c.FirstHeads)
+	c.allocateShards(count)
+	body, err = readDifferences(body, c.Positions)
+	for _, heads := range [][]uint64{c.FirstHeads, c.SupersedingHeads} {
+		if err != nil || len(body) == 0 || body[0] > 1 {
+			return nil, ErrMalformed
+		}
+		isPresent := body[0] == 1
+		if body = body[1:]; isPresent {
+			body, err = readDifferences(body, heads)
+		}
+		for index, position := range c.Positions {
+			heads[index] += position
+		}
 	}
 	if err != nil || len(body) > 0 {
 		return nil, ErrMalformed
-	}
-	for index, position := range c.Positions {
-		c.FirstHeads[index] += position
 	}
 	return c, nil
 }

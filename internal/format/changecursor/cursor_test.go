@@ -13,7 +13,8 @@ import (
 
 func TestEncodingIsStable(t *testing.T) {
 	cursor := &Cursor{CollectionID: 7, Part: 1, PartCount: 2, NextIndex: 2, Positions: []uint64{300, 0, math.MaxUint64}, FirstHeads: []uint64{300, 5, math.MaxUint64}}
-	const encoded = "wQcAAAAAAAAAAQICA9gE1wQBAAoJJN365w"
+	cursor.SupersedingHeads = []uint64{301, 0, math.MaxUint64}
+	const encoded = "wQcAAAAAAAAAAQICA9gE1wQBAQAKCQECAQD1QUzO"
 	require.Equal(t, encoded, cursor.Encode())
 	decoded, err := Decode(encoded)
 	require.NoError(t, err)
@@ -31,12 +32,14 @@ func TestCursorOf4096ShardsIsSmall(t *testing.T) {
 		cursor.Positions[index] = 100_000
 	}
 	require.Less(t, len(cursor.Encode()), 17<<10, "during the first read")
+	cursor.SupersedingHeads = cursor.FirstHeads
+	require.Less(t, len(cursor.Encode()), 27<<10, "during the first read of a collection with overwrites")
 	cursor.Positions = cursor.FirstHeads
 	require.Less(t, len(cursor.Encode()), 11<<10)
 }
 
 func FuzzDecode(f *testing.F) {
-	valid, _ := base64.RawURLEncoding.DecodeString((&Cursor{PartCount: 1, Positions: []uint64{1, 2}, FirstHeads: []uint64{9, 2}}).Encode())
+	valid, _ := base64.RawURLEncoding.DecodeString((&Cursor{PartCount: 1, Positions: []uint64{1, 2}, FirstHeads: []uint64{9, 2}, SupersedingHeads: []uint64{9, 3}}).Encode())
 	for size := range len(valid) {
 		f.Add(valid[:size])
 	}

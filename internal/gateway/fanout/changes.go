@@ -166,8 +166,8 @@ func (f *ChangeFeed) ReadPage(ctx context.Context, reservation *RowReservation, 
 	for _, index := range indexes {
 		shardIndex := cursor.GetShard(index)
 		result := results[shardIndex]
-		if position := cursor.GetMinimumPosition(index); result.DroppedTombstonePosition > position {
-			return nil, &ExpiredCursorError{shardIndex, position, result.DroppedTombstonePosition}
+		if cursor.HasExpired(index, result.DroppedTombstonePosition) {
+			return nil, &ExpiredCursorError{shardIndex, cursor.Positions[index], result.DroppedTombstonePosition}
 		}
 		for count, change := range result.Changes {
 			row := querypb.Row{Key: change.Key, Attributes: change.Attributes, PackedVector: change.Vector}
@@ -182,7 +182,8 @@ func (f *ChangeFeed) ReadPage(ctx context.Context, reservation *RowReservation, 
 			// Earlier shards have used the size or the time of the page.
 			nextIndex = index
 		}
-		cursor.Positions[index], positions[shardIndex] = result.EndPosition, f.heads[index]
+		cursor.Advance(index, result.EndPosition, len(result.Changes), f.heads[index])
+		positions[shardIndex] = f.heads[index]
 		page.Shards, page.Changes = append(page.Shards, shardIndex), append(page.Changes, result.Changes)
 	}
 	if nextIndex < 0 {
