@@ -114,7 +114,7 @@ type SetWriteStateRequest struct {
 	// Lets a retired collection accept writes again, although it lacks those of its successor.
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// With "writable": an alias that is set to the collection in the same step.
-	Alias string `protobuf:"bytes,4,opt,name=alias,proto3" json:"alias,omitempty"`
+	SwitchAlias string `protobuf:"bytes,4,opt,name=switch_alias,json=switchAlias,proto3" json:"switch_alias,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection has this ID.
 	ExpectedId string `protobuf:"bytes,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	// If set, another epoch is a conflict.
@@ -180,9 +180,9 @@ func (x *SetWriteStateRequest) GetForce() bool {
 	return false
 }
 
-func (x *SetWriteStateRequest) GetAlias() string {
+func (x *SetWriteStateRequest) GetSwitchAlias() string {
 	if x != nil {
-		return x.Alias
+		return x.SwitchAlias
 	}
 	return ""
 }
@@ -8645,14 +8645,14 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x04peer\x18\x03 \x01(\tR\x04peer\x12\x17\n" +
 	"\apeer_id\x18\x04 \x01(\tR\x06peerId\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x05 \x01(\bR\tisPending\"\xb1\x02\n" +
+	"is_pending\x18\x05 \x01(\bR\tisPending\"\xbe\x02\n" +
 	"\x14SetWriteStateRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\x12\x14\n" +
-	"\x05alias\x18\x04 \x01(\tR\x05alias\x12\x1f\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12!\n" +
+	"\fswitch_alias\x18\x04 \x01(\tR\vswitchAlias\x12\x1f\n" +
 	"\vexpected_id\x18\x05 \x01(\tR\n" +
 	"expectedId\x12*\n" +
 	"\x0eexpected_epoch\x18\x06 \x01(\x04H\x00R\rexpectedEpoch\x88\x01\x01\x12\x12\n" +

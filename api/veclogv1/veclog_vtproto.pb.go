@@ -57,7 +57,7 @@ func (m *SetWriteStateRequest) CloneVT() *SetWriteStateRequest {
 	r.Collection = m.Collection
 	r.Mode = m.Mode
 	r.Force = m.Force
-	r.Alias = m.Alias
+	r.SwitchAlias = m.SwitchAlias
 	r.ExpectedId = m.ExpectedId
 	r.Peer = m.Peer
 	r.PeerId = m.PeerId
@@ -3003,7 +3003,7 @@ func (this *SetWriteStateRequest) EqualVT(that *SetWriteStateRequest) bool {
 	if this.Force != that.Force {
 		return false
 	}
-	if this.Alias != that.Alias {
+	if this.SwitchAlias != that.SwitchAlias {
 		return false
 	}
 	if this.ExpectedId != that.ExpectedId {
@@ -7179,10 +7179,10 @@ func (m *SetWriteStateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x2a
 	}
-	if len(m.Alias) > 0 {
-		i -= len(m.Alias)
-		copy(dAtA[i:], m.Alias)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Alias)))
+	if len(m.SwitchAlias) > 0 {
+		i -= len(m.SwitchAlias)
+		copy(dAtA[i:], m.SwitchAlias)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SwitchAlias)))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -14904,7 +14904,7 @@ func (m *SetWriteStateRequest) SizeVT() (n int) {
 	if m.Force {
 		n += 2
 	}
-	l = len(m.Alias)
+	l = len(m.SwitchAlias)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -18300,7 +18300,7 @@ func (m *SetWriteStateRequest) UnmarshalVT(dAtA []byte) error {
 			m.Force = bool(v != 0)
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Alias", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchAlias", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -18328,7 +18328,7 @@ func (m *SetWriteStateRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Alias = string(dAtA[iNdEx:postIndex])
+			m.SwitchAlias = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
@@ -38810,7 +38810,7 @@ func (m *SetWriteStateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Force = bool(v != 0)
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Alias", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchAlias", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -38842,7 +38842,7 @@ func (m *SetWriteStateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Alias = stringValue
+			m.SwitchAlias = stringValue
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {

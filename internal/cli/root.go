@@ -71,6 +71,7 @@ func newRootCommand() *cobra.Command {
 		newShardsCommand(),
 		newImportCommand(),
 		newExportCommand(),
+		newMirrorCommand(),
 	)
 	requireSingleValues(root)
 	return root

@@ -153,6 +153,8 @@ func (d *filterDelete) describeFailure(err error, position token.Token) error {
 	failure := apierror.New(cause.Code, "%s (the call has deleted at least %d rows)", cause.Message, d.deletedCount)
 	if failure.Position, failure.RetryDelay = position.Encode(), cause.RetryDelay; d.mayHaveDeleted.Load() {
 		failure.Code = producer.GetPartialWriteCode(failure.Code)
+	} else {
+		failure.IsWriteFenced = cause.IsWriteFenced
 	}
 	return failure
 }
@@ -198,7 +200,8 @@ func (d *filterDelete) runStep(ctx context.Context, step func(context.Context) e
 	var stepErr error
 	err := wait.RetryPolicy{
 		IsPermanent: func(err error) bool {
-			return !apierror.Convert(err).IsRetryable() || d.Collections.CheckNotFenced(d.target) != nil
+			failure := apierror.Convert(err)
+			return !failure.IsRetryable() || failure.IsWriteFenced || d.Collections.CheckNotFenced(d.target) != nil
 		},
 		GetMinDelay: func(err error) time.Duration { return apierror.Convert(err).RetryDelay },
 	}.Run(ctx, func(ctx context.Context) error {

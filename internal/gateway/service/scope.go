@@ -37,7 +37,7 @@ func listAccessedNames(request decode.Request) (names []string, isScoped bool) {
 	case *veclogv1.SetAliasRequest:
 		return []string{request.Alias, request.Collection}, true
 	case *veclogv1.SetWriteStateRequest:
-		return []string{request.Collection, cmp.Or(request.Alias, request.Collection)}, true
+		return []string{request.Collection, cmp.Or(request.SwitchAlias, request.Collection)}, true
 	case *veclogv1.DeleteAliasRequest:
 		return []string{request.Alias}, true
 	case *veclogv1.GetWriteTicketRequest:

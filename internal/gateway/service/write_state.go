@@ -41,16 +41,16 @@ func parseWriteState(request *veclogv1.SetWriteStateRequest) (*metapb.WriteState
 	switch {
 	case backend.FormatWriteMode(mode) != request.Mode:
 		return nil, apierror.NewInvalid(`mode: value is %.64q, expected "writable", "standby", "fenced" or "retired"`, request.Mode)
-	case request.Alias != "" && mode != metapb.WriteState_MODE_WRITABLE:
-		return nil, apierror.NewInvalid(`alias: value is %.64q, which requires the mode "writable"`, request.Alias)
+	case request.SwitchAlias != "" && mode != metapb.WriteState_MODE_WRITABLE:
+		return nil, apierror.NewInvalid(`switch_alias: value is %.64q, which requires the mode "writable"`, request.SwitchAlias)
 	case len(request.MirrorProducerId) > 0 && (mode != metapb.WriteState_MODE_STANDBY || !isMirrorProducerID(request.MirrorProducerId)):
 		return nil, apierror.NewInvalid(`mirror_producer_id: expected the mode "standby" and 16 bytes that begin with "\xffmirror\xff"`)
 	case hasPeer && mode == metapb.WriteState_MODE_WRITABLE:
 		return nil, apierror.NewInvalid(`peer, peer_id: values are %.64q and %.64q, expected none with the mode "writable"`, request.Peer, request.PeerId)
 	case (hasPeer || mode >= metapb.WriteState_MODE_FENCED) && (idErr != nil || peerID == 0 || validateName("peer", request.Peer) != nil):
 		return nil, apierror.NewInvalid("peer, peer_id: values are %.64q and %.64q, expected the name and the ID of a collection", request.Peer, request.PeerId)
-	case request.Alias != "" && validateName("alias", request.Alias) != nil:
-		return nil, validateName("alias", request.Alias)
+	case request.SwitchAlias != "" && validateName("switch_alias", request.SwitchAlias) != nil:
+		return nil, validateName("switch_alias", request.SwitchAlias)
 	}
 	return &metapb.WriteState{Mode: mode, Peer: request.Peer, PeerId: peerID, MirrorProducerId: request.MirrorProducerId}, nil
 }
@@ -93,13 +93,13 @@ func (a *administrator) setWriteState(ctx context.Context, request *veclogv1.Set
 	}
 	publisher := aliasPublisher{administrator: a}
 	next.Epoch, err = a.SnapshotStore.SetWriteState(ctx, metastore.WriteStateChange{
-		CollectionID: target.Schema.Id, Next: next, Alias: request.Alias, Publish: publisher.publishAliases,
+		CollectionID: target.Schema.Id, Next: next, Alias: request.SwitchAlias, Publish: publisher.publishAliases,
 		Check: func(current *metapb.WriteState) error { return checkTransition(request, current, next) },
 	})
 	if err == nil {
 		err = a.commitFence(ctx, target, next)
 	}
-	if err == nil && request.Alias != "" {
+	if err == nil && request.SwitchAlias != "" {
 		err = publisher.completeChange(ctx)
 	}
 	if err != nil {

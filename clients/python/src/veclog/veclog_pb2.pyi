@@ -23,11 +23,11 @@ class WriteState(_message.Message):
     def __init__(self, mode: _Optional[str] = ..., epoch: _Optional[int] = ..., peer: _Optional[str] = ..., peer_id: _Optional[str] = ..., is_pending: bool = ...) -> None: ...
 
 class SetWriteStateRequest(_message.Message):
-    __slots__ = ("collection", "mode", "force", "alias", "expected_id", "expected_epoch", "peer", "peer_id", "mirror_producer_id")
+    __slots__ = ("collection", "mode", "force", "switch_alias", "expected_id", "expected_epoch", "peer", "peer_id", "mirror_producer_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     MODE_FIELD_NUMBER: _ClassVar[int]
     FORCE_FIELD_NUMBER: _ClassVar[int]
-    ALIAS_FIELD_NUMBER: _ClassVar[int]
+    SWITCH_ALIAS_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_EPOCH_FIELD_NUMBER: _ClassVar[int]
     PEER_FIELD_NUMBER: _ClassVar[int]
@@ -36,13 +36,13 @@ class SetWriteStateRequest(_message.Message):
     collection: str
     mode: str
     force: bool
-    alias: str
+    switch_alias: str
     expected_id: str
     expected_epoch: int
     peer: str
     peer_id: str
     mirror_producer_id: bytes
-    def __init__(self, collection: _Optional[str] = ..., mode: _Optional[str] = ..., force: bool = ..., alias: _Optional[str] = ..., expected_id: _Optional[str] = ..., expected_epoch: _Optional[int] = ..., peer: _Optional[str] = ..., peer_id: _Optional[str] = ..., mirror_producer_id: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, collection: _Optional[str] = ..., mode: _Optional[str] = ..., force: bool = ..., switch_alias: _Optional[str] = ..., expected_id: _Optional[str] = ..., expected_epoch: _Optional[int] = ..., peer: _Optional[str] = ..., peer_id: _Optional[str] = ..., mirror_producer_id: _Optional[bytes] = ...) -> None: ...
 
 class MirrorCheckpoint(_message.Message):
     __slots__ = ("cursors", "has_extra_keys")

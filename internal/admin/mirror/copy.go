@@ -1,0 +1,143 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+)
+
+const (
+	// A part that has caught up reads once in pollInterval, so that each call carries many rows, and once in idlePollInterval after an empty page.
+	pollInterval     = 100 * time.Millisecond
+	idlePollInterval = 250 * time.Millisecond
+	// A page has at most maxPageRowCount changes, and maxPageVectorBytes of float32 components.
+	maxPageRowCount    = 2000
+	maxPageVectorBytes = 6 << 20
+	// maxRefusalCount bounds the attempts of a write that fails with FAILED_PRECONDITION.
+	maxRefusalCount = 3
+)
+
+// timedPage is a strong read that began at readTime.
+type timedPage struct {
+	client.ChangePage
+	readTime time.Time
+}
+
+// startPart copies one part of the feed. It reads the next page during the write of the previous one.
+func (s *session) startPart(ctx context.Context, tasks *errgroup.Group, index int) {
+	pages := make(chan timedPage)
+	tasks.Go(func() error {
+		defer close(pages)
+		return s.readPages(ctx, index, pages)
+	})
+	tasks.Go(func() error {
+		for page := range pages {
+			if err := s.writePage(ctx, page.Changes); err != nil {
+				return err
+			}
+			s.parts.advance(index, page)
+		}
+		return nil
+	})
+}
+
+// readPages returns only with an error.
+func (s *session) readPages(ctx context.Context, index int, pages chan<- timedPage) error {
+	cursors := s.parts.listCursors()
+	query := client.ChangesQuery{Cursor: cursors[index], Limit: min(maxPageRowCount, maxPageVectorBytes/(4*s.source.Dimension)), Part: index, PartCount: len(cursors)}
+	for {
+		page, err := retryCall(ctx, s.mirror, "read the source's changes", func() (page timedPage, err error) {
+			page.readTime = time.Now()
+			page.ChangePage, err = s.mirror.source.Changes(ctx, s.mirror.config.SourceName, query, listStrongReadOptions(s.source)...)
+			return page, err
+		})
+		if err != nil {
+			return s.explainReadError(ctx, err)
+		}
+		select {
+		case pages <- page:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if query.Cursor = page.NextCursor; page.IsCaughtUp {
+			interval := pollInterval
+			if len(page.Changes) == 0 {
+				interval = idlePollInterval
+			}
+			if err := wait.Sleep(ctx, time.Until(page.readTime.Add(interval))); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// explainReadError returns errSourceReplaced if that is why a read of the source has failed with err, and otherwise err.
+func (s *session) explainReadError(ctx context.Context, err error) error {
+	if _, describeErr := s.mirror.describeSource(ctx, s.mirror.config.SourceName, s.source.ID); errors.Is(describeErr, errSourceReplaced) {
+		return describeErr
+	}
+	return err
+}
+
+// writePage relies on a page having each key at most once, so that the order of its rows and deletes does not matter.
+func (s *session) writePage(ctx context.Context, changes []client.Change) error {
+	rows := make([]client.Row, 0, len(changes))
+	var deletedKeys []string
+	var deletedVersions []uint64
+	for _, change := range changes {
+		if change.Deleted {
+			deletedKeys, deletedVersions = append(deletedKeys, change.Key), append(deletedVersions, change.Version)
+		} else {
+			rows = append(rows, change.Row)
+		}
+	}
+	s.writeMutex.RLock()
+	defer s.writeMutex.RUnlock()
+	// Deletes go first, so that a row which the target refuses delays no takedown of its page.
+	if err := s.deleteKeys(ctx, deletedKeys, deletedVersions); err != nil {
+		return err
+	}
+	err := s.runWrite(ctx, len(rows), func() (client.WriteResult, error) {
+		return s.writer.Insert(ctx, s.target.Name, rows, client.WithExpectedID(s.target.ID))
+	})
+	if errors.Is(err, client.ErrInvalidArgument) {
+		return fmt.Errorf("target %q refuses a row, and no row is skipped; change or delete the row in the source and run the command again, "+
+			"or use a target with other settings: %w", s.target.Name, err)
+	}
+	return err
+}
+
+func (s *session) deleteKeys(ctx context.Context, keys []string, versions []uint64) error {
+	return s.runWrite(ctx, len(keys), func() (client.WriteResult, error) {
+		return s.writer.Delete(ctx, s.target.Name, keys, client.WithVersions(versions...), client.WithExpectedID(s.target.ID))
+	})
+}
+
+// runWrite repeats write, which has rowCount rows, until it succeeds or cannot succeed.
+func (s *session) runWrite(ctx context.Context, rowCount int, write func() (client.WriteResult, error)) (err error) {
+	if rowCount == 0 {
+		return nil
+	}
+	// A deposed log leader that lacks this session's fence gives the same error as a later fence, and so does an expired attempt.
+	for range maxRefusalCount {
+		if _, err = retryCall(ctx, s.mirror, "write to the target", write); status.Code(err) != codes.FailedPrecondition {
+			break
+		}
+		if err := wait.Sleep(ctx, checkpointInterval); err != nil {
+			return err
+		}
+	}
+	if err == nil {
+		s.mirror.copiedCount.Add(uint64(rowCount))
+		s.lastWriteTime.Store(new(time.Now()))
+	}
+	return err
+}

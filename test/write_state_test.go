@@ -1,0 +1,151 @@
+package test
+
+import (
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+func setWriteMode(t *testing.T, c *client.Client, name string, mode client.WriteMode, successor client.Collection) {
+	_, err := c.SetWriteState(harness.NewContext(t), &veclogv1.SetWriteStateRequest{Collection: name, Mode: string(mode), Peer: successor.Name, PeerId: successor.ID})
+	require.NoError(t, err)
+}
+
+// requireWritesRefused requires that each kind of write fails with code. The collection must have the key "a".
+func requireWritesRefused(t *testing.T, c *client.Client, name string, code codes.Code, options ...client.WriteOption) {
+	t.Helper()
+	ctx, options := harness.NewContext(t), append(options, client.WithoutRetries())
+	_, insertErr := c.Insert(ctx, name, []client.Row{{Key: "refused", Vector: []float32{1, 1}}}, options...)
+	_, updateErr := c.Update(ctx, name, []client.RowUpdate{{Key: "absent", Set: map[string]any{"b": 1}}}, options...)
+	_, deleteErr := c.Delete(ctx, name, []string{"a"}, options...)
+	_, filterErr := c.DeleteByFilter(ctx, name, `key == "a"`, options...)
+	for _, err := range []error{insertErr, updateErr, deleteErr, filterErr} {
+		require.Equal(t, code, status.Code(err), "%v", err)
+	}
+	require.Equal(t, []int{0}, insertErr.(*client.Error).RefusedRows)
+}
+
+func TestRetryKeepsItsOutcomeInEveryStepOfASwitch(t *testing.T) {
+	t.Parallel()
+	c, ctx := harness.StartCluster(t, smallClusterConfig), harness.NewContext(t)
+	source, successor := createMirrorSource(t, c.Client, "v1"), createMirrorSource(t, c.Client, "v2")
+	setAlias(t, c.Client, "photos", "v1")
+	insertRows(t, c.Client, "photos", client.Row{Key: "a", Vector: []float32{1, 1}, Version: 2})
+	pinned := client.WithExpectedID(source.ID)
+	resend := func() client.WriteResult {
+		rows := append(buildNumberedRows("key-", 20), client.Row{Key: "a", Vector: []float32{2, 2}, Version: 1})
+		result, err := c.Client.Insert(ctx, "photos", rows, pinned, client.WithRequestID("committed"))
+		require.NoError(t, err)
+		require.Equal(t, []string{"a"}, result.SkippedKeys)
+		return result
+	}
+	first := resend()
+
+	setWriteMode(t, c.Client, "v1", client.Fenced, successor)
+	c.RestartNodes("log")
+	require.Equal(t, first.ShardPositions, resend().ShardPositions)
+	requireWritesRefused(t, c.Client, "photos", codes.Unavailable)
+
+	setWriteMode(t, c.Client, "v1", client.Retired, successor)
+	require.Equal(t, first.ShardPositions, resend().ShardPositions)
+	requireWritesRefused(t, c.Client, "photos", codes.Unavailable)
+	requireWritesRefused(t, c.Client, "v1", codes.FailedPrecondition)
+
+	setAlias(t, c.Client, "photos", "v2")
+	require.Equal(t, first.ShardPositions, resend().ShardPositions)
+	requireWritesRefused(t, c.Client, "photos", codes.NotFound, pinned)
+	require.Len(t, scanRowsByKey(t, c.Client, "v1"), 21)
+	require.Empty(t, scanRowsByKey(t, c.Client, "v2"))
+
+	_, err := c.Client.PromoteCollection(ctx, "v1", false)
+	require.ErrorIs(t, err, client.ErrConflict)
+	_, err = c.RunCommand("collection", "promote", "v1", "--force")
+	require.NoError(t, err)
+	insertRows(t, c.Client, "v1", client.Row{Key: "b", Vector: []float32{1, 1}})
+}
+
+func TestNewStandbyAcceptsNoWriteBeforeItsFence(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, smallClusterConfig)
+	schema := createMirrorSource(t, c.Client, "source")
+	schema.Name = "standby"
+	_, err := c.Client.CreateStandby(t.Context(), schema)
+	require.NoError(t, err)
+	requireWritesRefused(t, c.Client, "standby", codes.Unavailable)
+}
+
+func TestWriteStateOverHTTP(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, smallClusterConfig)
+	api := newHTTPAPI(t, c)
+	createMirrorSource(t, c.Client, "photos")
+	readMode := func() any {
+		return api.send(http.MethodGet, "/photos", "", http.StatusOK).fields["write_state"].(map[string]any)["mode"]
+	}
+	require.Equal(t, "writable", readMode())
+	for body, expected := range map[string]string{
+		`{}`: "mode", `{"mode": "STANDBY"}`: "mode", `{"mode": "fenced"}`: "peer", `{"mode": "writable", "peer": "a"}`: "peer",
+		`{"mode": "standby", "switch_alias": "a"}`: "switch_alias", `{"mode": "writable", "switch_alias": "."}`: "switch_alias", `{"mode": "standby", "mirror_producer_id": "AAAA"}`: "mirror_producer_id",
+	} {
+		api.requireRejection("/photos/write-state", body, http.StatusBadRequest, expected)
+	}
+	api.post("/photos/write-state", `{"mode": "standby", "expected_epoch": 1}`, http.StatusConflict)
+	api.post("/photos/write-state", `{"mode": "writable", "switch_alias": "photos"}`, http.StatusConflict)
+	api.post("/photos/write-state", `{"mode": "standby", "expected_epoch": 0}`, http.StatusOK)
+	require.Equal(t, "standby", readMode())
+	api.requireRejection("/photos/delete", `{"keys": ["a"]}`, http.StatusBadRequest, "is a standby")
+	api.post("/photos/write-state", `{"mode": "writable"}`, http.StatusOK)
+	api.post("/photos/delete", `{"keys": ["a"]}`, http.StatusOK)
+}
+
+func TestCopiesOfAFencedCollectionAreWritable(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, smallClusterConfig)
+	source := createMirrorSource(t, c.Client, "source")
+	insertRows(t, c.Client, "source", client.Row{Key: "a", Vector: []float32{1, 1}, Version: 3})
+	expected, backupURL := scanRowsByKey(t, c.Client, "source"), "file://"+t.TempDir()
+	require.NoError(t, startMirror(t, c, "source", "standby", "--until-caught-up").waitForExit())
+	requireWritesRefused(t, c.Client, "standby", codes.FailedPrecondition)
+	setWriteMode(t, c.Client, "source", client.Retired, source)
+	runCommand := func(arguments ...string) {
+		_, err := c.RunCommand(arguments...)
+		require.NoError(t, err, arguments)
+	}
+	runCommand("backup", "--to", backupURL)
+	for _, name := range []string{"source", "standby"} {
+		runCommand("restore", "--from", backupURL, "--collection", name, "--as", name+"_restored")
+		runCommand("collection", "drop", name)
+		runCommand("collection", "undrop", name)
+		for _, copyName := range []string{name, name + "_restored"} {
+			require.Equal(t, expected, scanRowsByKey(t, c.Client, copyName))
+			insertRows(t, c.Client, copyName, client.Row{Key: "b", Vector: []float32{1, 1}})
+		}
+	}
+
+	runCommand("collection", "demote", "standby")
+	mirror := startMirror(t, c, "source", "standby")
+	mirror.waitUntilCaughtUp()
+	runCommand("flush", "standby")
+	purgedID := describeCollection(t, c.Client, "standby").ID
+	hasSegments := func() (isFound bool) {
+		require.NoError(t, filepath.WalkDir(filepath.Join(c.DataDirectory, "objects"), func(path string, _ fs.DirEntry, _ error) error {
+			isFound = isFound || strings.Contains(path, purgedID) && strings.HasSuffix(path, ".arrow")
+			return nil
+		}))
+		return isFound
+	}
+	require.True(t, hasSegments())
+	runCommand("collection", "drop", "standby", "--purge")
+	require.Error(t, mirror.waitForExit(), "a mirror does not create its purged target again")
+	harness.WaitUntil(t, "the purge has erased the segments", func() bool { return !hasSegments() })
+}
