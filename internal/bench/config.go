@@ -76,6 +76,8 @@ type Config struct {
 	CellDuration, MeasurementTimeout time.Duration
 
 	Cluster ClusterConfig
+	// MirrorTarget holds what differs in the second cluster of the mirror workload.
+	MirrorTarget struct{ ServerCPUs, ParentDirectory string }
 
 	TimeSeriesFile, ProfileDirectory string
 

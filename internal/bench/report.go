@@ -43,6 +43,8 @@ type Report struct {
 	// Slice and Recovery are nil in other workloads than those.
 	Slice    *Slice    `json:"slice,omitempty"`
 	Recovery *Recovery `json:"recovery,omitempty"`
+	// Mirror is nil except in the mirror workload.
+	Mirror *Mirror `json:"mirror,omitempty"`
 	// Index is the state of the index at the end of the load.
 	Index               *client.Index `json:"index,omitempty"`
 	IndexWaitSeconds    float64       `json:"index_wait_s,omitempty"`
@@ -226,6 +228,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	r.writeRecall(table)
 	if r.Recovery != nil {
 		r.Recovery.writeText(table)
+	}
+	if r.Mirror != nil {
+		r.Mirror.writeText(table, r)
 	}
 	if r.CeilingRowsPerS > 0 {
 		fmt.Fprintf(table, "overload\tgoodput is %.0f%% of %.0f rows/s; refusal p99 %.1f ms\n",

@@ -33,6 +33,9 @@ func ListWorkloads() []Workload {
 	recovery := peak768
 	recovery.PreloadRowCount, recovery.Duration = 1_000_000, 20*time.Second
 
+	mirror := peak768
+	mirror.Duration, mirror.ProbeRate = 30*time.Second, 100
+
 	ceiling := peak
 	ceiling.RowRate, ceiling.SingleRowFraction, ceiling.RetryWrites = 0, 0, false
 	ceiling.Duration, ceiling.TrialCount, ceiling.LatencyLimit = capacitySearchDuration, 4, time.Second
@@ -98,6 +101,7 @@ func ListWorkloads() []Workload {
 		{"peak-768", "40,000 rows/s at 768 dimensions", peak768, (*Config).registerLoadFlags, runFixedRate},
 		{"updates", "peak beside 20,000 attribute updates/s", updates, (*Config).registerLoadFlags, runFixedRate},
 		{"recovery", "Snapshots and a backup during peak-768, then each kind of restore", recovery, (*Config).registerLoadFlags, runRecovery},
+		{"mirror", "peak-768 without and with veclog mirror to a second cluster", mirror, (*Config).registerMirrorFlags, runMirror},
 		{"production", "40,000 rows/s and 3,000 searches/s over 10 million indexed rows of 768 dimensions", production, (*Config).registerProductionFlags, runProduction},
 		{"marketplace", "production with photo shoots, 40 keywords a row, a buyer's filters, result pages and a new topic", marketplace, (*Config).registerProductionFlags, runProduction},
 		{"recall", "Recall and cost of each kind of search, on clustered, near-duplicate and real vectors", recall, (*Config).registerRecallSuiteFlags, runRecallSuite},
