@@ -78,7 +78,8 @@ func TestDocumentedExamples(t *testing.T) {
 		"readme":      {selectClientCommands(readCodeBlocks(t, "README.md", "sh")), ""},
 		"api":         {selectClientCommands(readCodeBlocks(t, "docs/api.md", "sh")), `"hits"`},
 		"tutorial":    {readCodeBlocks(t, "docs/tutorial.md", "sh"), `(?s)Imported 3 rows.*ATTRIBUTES\nbeach .*ATTRIBUTES\nharbor .*untrained.*ready.*"hits": ?\[\{"key": ?"forest"`},
-		"integrating": {readCodeBlocks(t, "docs/integrating.md", "sh"), `"skipped_keys": ?\["absent"\](.|\n)*"row_count": ?"2"(.|\n)*"skipped_keys": ?\["a"\](.|\n)*"deleted_count": ?"1"`},
+		"integrating": {readCodeBlocks(t, "docs/integrating.md", "sh"), `"skipped_keys": ?\["absent"\](.|\n)*"skipped_keys": ?\["a"\](.|\n)*"row_count": ?"2"(.|\n)*"deleted_count": ?"1"`},
+		"changes":     {readCodeBlocks(t, "docs/changes.md", "sh"), `"skipped_keys": ?\["a"\]`},
 		"backups":     {readCodeBlocks(t, "docs/backups.md", "sh"), `(?s)colors-old +21\d .*is complete and verified.*colors-copy +21\d `},
 		"cli":         {readCodeBlocks(t, "docs/cli.md", "sh"), `Exported 3 rows(.|\n)*Imported 3 rows`},
 	} {
