@@ -78,13 +78,22 @@ func runChaos(ctx context.Context, r *faultRunner) error {
 	if err != nil {
 		return fmt.Errorf("create the collection with declared attributes: %w", err)
 	}
+	var versioned client.Collection
+	if r.config.SendsVersions {
+		if versioned, err = r.client.CreateCollection(ctx, client.Collection{
+			Name: "versioned", Dimension: load.VersionStreamDimension, Metric: client.L2, ShardCount: 6, SealInterval: r.config.SealInterval, TombstoneRetention: tombstoneRetention,
+		}); err != nil {
+			return fmt.Errorf("create the collection for out-of-order versions: %w", err)
+		}
+	}
 	background := r.session.Start(ctx, load.Config{
 		Seed: r.config.Seed, FirstKey: r.keys.probeKeyCount, DeleteFraction: 0.1, Interval: 20 * time.Millisecond,
-		CatalogueCollection: catalogue.Name, DeclaredCollection: declared.Name,
+		CatalogueCollection: catalogue.Name, DeclaredCollection: declared.Name, VersionedCollection: versioned.Name,
 	})
 	defer func() {
 		counts := background.Stop()
-		fmt.Fprintf(r.progress, "checked %d updates, %d scans and %d catalogue requests\n", counts.UpdateCount, counts.ScanCount, counts.CatalogueStepCount)
+		fmt.Fprintf(r.progress, "checked %d updates, %d scans, %d catalogue requests and %d steps of a version stream\n",
+			counts.UpdateCount, counts.ScanCount, counts.CatalogueStepCount, counts.VersionStepCount)
 	}()
 	group, ctx := errgroup.WithContext(ctx)
 	if r.config.HasIndex {

@@ -108,6 +108,9 @@ func (c Config) getModelConfig() checker.Config {
 	}
 }
 
+// tombstoneRetention outlasts the delay of any write of a workload.
+const tombstoneRetention = 24 * time.Hour
+
 func (t *target) createCollection(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
@@ -116,7 +119,7 @@ func (t *target) createCollection(ctx context.Context, config Config) error {
 		ShardCount: config.ShardCount, LogGroupCount: config.LogGroupCount, SealInterval: config.SealInterval,
 	}
 	if config.SendsVersions {
-		schema.TombstoneRetention = 24 * time.Hour
+		schema.TombstoneRetention = tombstoneRetention
 	}
 	for {
 		attemptContext, cancelAttempt := context.WithTimeout(ctx, createAttemptTimeout)

@@ -36,6 +36,8 @@ type Config struct {
 	CatalogueCollection string
 	// DeclaredCollection, if set, names a collection from NewDeclaredCollection, which receives only invalid requests.
 	DeclaredCollection string
+	// VersionedCollection, if set, names the collection of a VersionStream.
+	VersionedCollection string
 	// WriteOptions apply to every write.
 	WriteOptions []client.WriteOption
 }
@@ -50,6 +52,8 @@ type Statistics struct {
 	UpdateCount, ScanCount, CatalogueStepCount int
 	// UndeclaredRequestCount counts the requests to Config.DeclaredCollection.
 	UndeclaredRequestCount int
+	// VersionStepCount counts the steps on Config.VersionedCollection.
+	VersionStepCount int
 	// LastError is the most recent request error.
 	LastError error
 }
@@ -86,10 +90,29 @@ func (s *Session) Start(ctx context.Context, config Config) *Background {
 	if config.CatalogueCollection != "" {
 		b.startCatalogueWorkers(ctx)
 	}
+	if config.VersionedCollection != "" {
+		b.startVersionStream(ctx)
+	}
 	if config.DeclaredCollection != "" {
 		b.workers.Go(func() { b.runWorker(ctx, math.MaxUint64, b.sendUndeclaredRequest) })
 	}
 	return b
+}
+
+func (b *Background) startVersionStream(ctx context.Context) {
+	const firstStream, workerCount = 2 << 32, 4
+	stream := b.session.NewVersionStream(b.config.VersionedCollection)
+	for index := range uint64(workerCount) {
+		b.workers.Go(func() {
+			b.runWorker(ctx, firstStream+index, func(ctx context.Context, _ *rand.Rand) {
+				err := stream.RunStep(ctx, b.session.client)
+				if err != nil && ctx.Err() == nil {
+					b.session.ReportViolation(checker.WrongOutcome, "a valid request of the version stream failed permanently: %v", err)
+				}
+				b.updateStatistics(ctx, err, func(statistics *Statistics) { statistics.VersionStepCount++ })
+			})
+		})
+	}
 }
 
 func (b *Background) startCatalogueWorkers(ctx context.Context) {
