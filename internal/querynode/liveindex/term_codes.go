@@ -82,9 +82,8 @@ type shardMark struct {
 }
 
 type codedTerm struct {
-	// lists has a bit for each list with a row. It is nil for a term that is not cached.
-	lists []atomic.Uint64
-	code  uint8
+	// Lists is nil for a term that is not cached.
+	postings.CodedTerm
 	// minPositions is indexed by shard, and replaces shardMark.minPosition if that is lower. It is notCovered for a shard whose rows the term lacks.
 	minPositions []uint64
 }
@@ -124,10 +123,10 @@ func (s *codeSearch) selectEntries(selector *termquery.Selector, matches *termin
 	lists, floors := make([]uint64, (s.layers.codebook.ListCount()+63)/64), make([]uint64, len(s.applied))
 	for bounds := range slices.Chunk(selector.Bounds, 2) {
 		term := column.terms[bounds[0]]
-		for index := range term.lists {
-			lists[index] |= term.lists[index].Load()
+		for index := range term.Lists {
+			lists[index] |= term.Lists[index].Load()
 		}
-		codes.Add(term.code)
+		codes.Add(term.Code)
 	}
 	for shardIndex := range floors {
 		floors[shardIndex] = column.marks[shardIndex].position
@@ -201,7 +200,7 @@ func (s *codeSearch) checkTerms(column *codedColumn, selector *termquery.Selecto
 		switch term := column.terms[bounds[0]]; {
 		case term == nil:
 			isUsable, isComplete = false, column.termByteCount >= termCacheSize
-		case term.lists == nil:
+		case term.Lists == nil:
 			return false, true
 		default:
 			for shardIndex, applied := range s.applied {
@@ -253,6 +252,8 @@ func (s *codeSearch) raiseMarks(column *codedColumn) (isIntact bool) {
 	column.marks = slices.Clone(column.marks)
 	extractor := termquery.NewExtractor(column.name)
 	var verifier replica.RowVerifier
+	var rows []termindex.RowID
+	var rowTerms []*postings.CodedTerm
 	for shardIndex, applied := range s.applied {
 		mark, slot := &column.marks[shardIndex], s.searcher.slots[shardIndex]
 		if applied <= mark.position {
@@ -271,14 +272,15 @@ func (s *codeSearch) raiseMarks(column *codedColumn) (isIntact bool) {
 			}
 			// A row has one term.
 			terms, ends := extractor.ExtractTerms(row.GetKey(), row.GetAttributes())
-			if term := column.terms[string(terms[ends[0]:ends[1]])]; term != nil && term.lists != nil {
-				column.codes.AddRows(s.searcher.Searcher, s.searcher.slots, []termindex.RowID{termindex.NewRowID(uint32(shardIndex), position)}, term.code, term.lists)
+			if term := column.terms[string(terms[ends[0]:ends[1]])]; term != nil && term.Lists != nil {
+				rows, rowTerms = append(rows, termindex.NewRowID(uint32(shardIndex), position)), append(rowTerms, &term.CodedTerm)
 			}
 		}
 		if mark.position, mark.slot = applied, slot; view.GetCorruption() != nil {
 			return false
 		}
 	}
+	column.codes.AddRows(s.layers.lists, s.searcher.slots, rows, func(index int) *postings.CodedTerm { return rowTerms[index] })
 	return true
 }
 
@@ -293,11 +295,14 @@ func (s *codeSearch) addTerm(column *codedColumn, selector *termquery.Selector) 
 	case len(matches.GetUncoveredRanges()) > 0:
 		return
 	case previous != nil:
-		term = &codedTerm{previous.lists, previous.code, slices.Clone(previous.minPositions)}
+		term = &codedTerm{previous.CodedTerm, slices.Clone(previous.minPositions)}
 	case matches.GetMaxCount() <= maxCachedRowCount && matches.EstimateCount() <= s.liveRowCount/minCachedTermRatio:
-		term = &codedTerm{make([]atomic.Uint64, (listCount+63)/64), uint8(1 + column.codedTermCount%postings.CodeCount), slices.Repeat([]uint64{notCovered}, len(column.marks))}
+		term = &codedTerm{
+			postings.CodedTerm{Code: uint8(postings.FirstCode + column.codedTermCount%postings.CodeCount), Lists: make([]atomic.Uint64, (listCount+63)/64)},
+			slices.Repeat([]uint64{notCovered}, len(column.marks)),
+		}
 	}
-	if term.lists != nil {
+	if term.Lists != nil {
 		floors := slices.Clone(s.applied)
 		for shardIndex, applied := range s.applied {
 			if term.minPositions[shardIndex] == notCovered && applied > 0 && applied == column.marks[shardIndex].position {
@@ -305,7 +310,7 @@ func (s *codeSearch) addTerm(column *codedColumn, selector *termquery.Selector) 
 			}
 		}
 		matches.VisitRows(floors, func(rows []termindex.RowID) bool {
-			column.codes.AddRows(s.searcher.Searcher, s.searcher.slots, rows, term.code, term.lists)
+			column.codes.AddRows(s.layers.lists, s.searcher.slots, rows, func(int) *postings.CodedTerm { return &term.CodedTerm })
 			s.listedRowCount += len(rows)
 			return true
 		})
@@ -315,8 +320,8 @@ func (s *codeSearch) addTerm(column *codedColumn, selector *termquery.Selector) 
 	}
 	if previous == nil {
 		const mapEntrySize = 128
-		column.termByteCount += int64(mapEntrySize + len(selector.Bounds[0]) + 8*(len(term.lists)+len(term.minPositions)))
-		column.codedTermCount += min(len(term.lists), 1)
+		column.termByteCount += int64(mapEntrySize + len(selector.Bounds[0]) + 8*(len(term.Lists)+len(term.minPositions)))
+		column.codedTermCount += min(len(term.Lists), 1)
 	}
 	terms := map[string]*codedTerm{}
 	maps.Copy(terms, column.terms)

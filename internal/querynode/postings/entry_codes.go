@@ -2,16 +2,20 @@ package postings
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 )
 
 const (
-	// The codes from 1 to CodeCount stand for terms. An entry has two, because a group can straddle the border of two categories.
-	// An unused one is 0. The second is mixedCode if the entry has further terms.
-	CodeCount = 254
-	mixedCode = math.MaxUint8
+	// The CodeCount codes from FirstCode on stand for terms. An entry has two, because a group can straddle the border of two
+	// categories. An unused one is 0. Further codes of an entry are in an overflowSet.
+	FirstCode = 16
+	CodeCount = math.MaxUint8 + 1 - FirstCode
+	// overflowGrowth sets are added to a list at a time.
+	overflowGrowth = 4
 	// The codes of entriesPerWord entries share an atomic word.
 	entriesPerWord = 4
 )
@@ -22,7 +26,25 @@ type CodeSet [4]uint64
 // Add inserts code.
 func (s *CodeSet) Add(code uint8) { s[code/64] |= 1 << (code % 64) }
 
-// EntryCodes holds the rows of some terms by list: two bytes for each entry name the terms of its rows. A search tests those in
+// acceptedCodes is a CodeSet, and a table with a 1 for each of its codes.
+type acceptedCodes struct {
+	set   CodeSet
+	table [math.MaxUint8 + 1]uint8
+}
+
+func (a *acceptedCodes) assignSet(set CodeSet) {
+	a.set = set
+	for code := range a.table {
+		a.table[code] = uint8(set[code/64] >> (code % 64) & 1)
+	}
+}
+
+// overflowSet is a CodeSet with the index of its entry in the FirstCode lowest bits. It is zero while it is unused.
+type overflowSet [4]atomic.Uint64
+
+func (o *overflowSet) getEntryIndex() int { return int(o[0].Load() % (1 << FirstCode)) }
+
+// EntryCodes holds the rows of some terms by list: two bytes for each entry, and a set for a group with more terms, name the terms of its rows. A search tests those in
 // place of the rows, and lists none. One writer may add rows while searches read.
 //
 // A rewrite of a list moves its entries, so searches then scan all of that list.
@@ -30,11 +52,16 @@ type EntryCodes struct {
 	lists            []codedList
 	placementVersion uint64
 	byteCount        atomic.Int64
+	// prefetchSink keeps the loads with which the writer prefetches.
+	prefetchSink uint64
 }
 
 type codedList struct {
 	// words is nil, or is replaced when it grows. It repeats with the period of the locator's indexes.
 	words atomic.Pointer[[]atomic.Uint64]
+	// overflows is nil, or is replaced when it grows. Only the writer uses overflowCount, the number of its sets that are in use.
+	overflows     atomic.Pointer[[]overflowSet]
+	overflowCount uint32
 	// generation is that of the list when the codes were created. isStale is set once a row had a location of another.
 	generation uint32
 	isStale    atomic.Bool
@@ -80,21 +107,59 @@ func (c *EntryCodes) EstimateRewrittenShare(l *Lists) float64 {
 // GetByteCount returns the memory of the codes.
 func (c *EntryCodes) GetByteCount() int64 { return c.byteCount.Load() }
 
-// AddRows gives code to the entries of rows, and sets the bits of their lists in bitmap. It invalidates the searcher's Selection.
-func (c *EntryCodes) AddRows(searcher *Searcher, slots []Slot, rows []termindex.RowID, code uint8, bitmap []atomic.Uint64) {
-	selection := searcher.StartSelection()
-	if selection.isAll {
-		return
+// CodedTerm is the code of a term, and a bit for each list with one of its rows.
+type CodedTerm struct {
+	Code  uint8
+	Lists []atomic.Uint64
+}
+
+// codedEntry is the location of an entry that has a row of term.
+type codedEntry struct {
+	location
+	term *CodedTerm
+}
+
+// AddRows adds rows[i] to getTerm(i). slots is indexed by shard. The caller must be within Lists.BeginSearch.
+func (c *EntryCodes) AddRows(l *Lists, slots []Slot, rows []termindex.RowID, getTerm func(index int) *CodedTerm) {
+	var wordBuffer [2 * locatedBatchSize]locatorWord
+	var entryBuffer [2 * len(wordBuffer)]codedEntry
+	// recentGroups skips most repetitions of a group, whose members usually have one term.
+	var recentGroups [256]struct {
+		word locatorWord
+		term *CodedTerm
 	}
-	for _, at := range selection.locateRows(slots, rows) {
-		if int(at.getList()) >= len(c.lists) {
-			continue
+	for start := 0; start < len(rows); start += locatedBatchSize {
+		entries := entryBuffer[:0]
+		for index, word := range l.locator.appendWords(wordBuffer[:0], slots, rows[start:min(start+locatedBatchSize, len(rows))]) {
+			term := getTerm(start + index/l.locator.rowWordCount)
+			if word&groupWordFlag == 0 {
+				entries = append(entries, codedEntry{l.locator.unpackLocation(word), term})
+			} else if recent := &recentGroups[uint8(word)]; recent.word != word || recent.term != term {
+				g := l.groups.getGroup(groupID(word &^ groupWordFlag))
+				entries = append(entries, codedEntry{location(g.first.Load()), term}, codedEntry{location(g.second.Load()), term})
+				recent.word, recent.term = word, term
+			}
 		}
-		if word, bit := &bitmap[at.getList()/64], uint64(1)<<(at.getList()%64); word.Load()&bit == 0 {
+		c.addEntries(slices.DeleteFunc(entries, func(entry codedEntry) bool { return int(entry.getList()) >= len(c.lists) }), 1<<l.locator.indexBitCount)
+	}
+}
+
+// addEntries takes the period of the locator's indexes. Its short loops let the CPU overlap the cache misses of all entries.
+func (c *EntryCodes) addEntries(entries []codedEntry, period int) {
+	for _, entry := range entries {
+		c.prefetchSink += uint64(len(c.lists[entry.getList()].loadWords()))
+	}
+	for _, entry := range entries {
+		if words, wordIndex := c.lists[entry.getList()].loadWords(), entry.getIndex()&(period-1)/entriesPerWord; wordIndex < len(words) {
+			c.prefetchSink += words[wordIndex].Load()
+		}
+	}
+	for _, entry := range entries {
+		if word, bit := &entry.term.Lists[entry.getList()/64], uint64(1)<<(entry.getList()%64); word.Load()&bit == 0 {
 			word.Or(bit)
 		}
-		target, index := &c.lists[at.getList()], at.getIndex()&(1<<selection.lists.locator.indexBitCount-1)
-		if at.getGeneration() != uint8(target.generation%2) {
+		target, index, code := &c.lists[entry.getList()], entry.getIndex()&(period-1), entry.term.Code
+		if entry.getGeneration() != uint8(target.generation%2) {
 			target.isStale.Store(true)
 			continue
 		}
@@ -106,9 +171,33 @@ func (c *EntryCodes) AddRows(searcher *Searcher, slots []Slot, rows []termindex.
 		case second == 0:
 			word.Or(uint64(code) << 8 << shift)
 		default:
-			word.Or(mixedCode << 8 << shift)
+			c.findOrAddOverflow(target, index)[code/64].Or(1 << (code % 64))
 		}
 	}
+}
+
+func (c *EntryCodes) findOrAddOverflow(target *codedList, entryIndex int) *overflowSet {
+	sets := loadSlice(&target.overflows)
+	for index := range sets[:target.overflowCount] {
+		if sets[index].getEntryIndex() == entryIndex {
+			return &sets[index]
+		}
+	}
+	if int(target.overflowCount) == len(sets) {
+		grown := make([]overflowSet, len(sets)+max(overflowGrowth, len(sets)/4))
+		for index := range sets {
+			for wordIndex := range sets[index] {
+				grown[index][wordIndex].Store(sets[index][wordIndex].Load())
+			}
+		}
+		c.byteCount.Add(int64(getCapacitySize(grown) - getCapacitySize(sets)))
+		target.overflows.Store(&grown)
+		sets = grown
+	}
+	added := &sets[target.overflowCount]
+	added[0].Store(uint64(entryIndex))
+	target.overflowCount++
+	return added
 }
 
 // growWords returns the words of target, which are then at least count.
@@ -127,21 +216,23 @@ func (c *EntryCodes) growWords(target *codedList, count int) []atomic.Uint64 {
 	return grown
 }
 
-func (l *codedList) loadWords() []atomic.Uint64 {
-	if words := l.words.Load(); words != nil {
-		return *words
+func (l *codedList) loadWords() []atomic.Uint64 { return loadSlice(&l.words) }
+
+func loadSlice[Element any](pointer *atomic.Pointer[[]Element]) []Element {
+	if elements := pointer.Load(); elements != nil {
+		return *elements
 	}
 	return nil
 }
 
 // prefetchLists overlaps the cache misses of selectEntries for up to listGroupSize lists. The result only keeps the loads.
 func (c *EntryCodes) prefetchLists(lists []uint32) (sum byte) {
-	var words [listGroupSize][]atomic.Uint64
+	var words [2 * listGroupSize][]atomic.Uint64
 	for index, list := range lists {
-		words[index] = c.lists[list].loadWords()
+		words[2*index], words[2*index+1] = c.lists[list].loadWords(), cast.Slice[atomic.Uint64](loadSlice(&c.lists[list].overflows))
 	}
 	const lineWordCount = 8
-	for _, listWords := range words[:len(lists)] {
+	for _, listWords := range words[:2*len(lists)] {
 		for index := 0; index < len(listWords); index += lineWordCount {
 			sum += byte(listWords[index].Load())
 		}
@@ -150,14 +241,21 @@ func (c *EntryCodes) prefetchLists(lists []uint32) (sum byte) {
 }
 
 // selectEntries sets the bits of the entries of list with one of accepted, in a word for each page. It fails if the codes do not describe generation.
-func (c *EntryCodes) selectEntries(list, generation uint32, accepted *[math.MaxUint8 + 1]uint8, selected []uint64) (isValid bool) {
+func (c *EntryCodes) selectEntries(list, generation uint32, codes *acceptedCodes, selected []uint64) (isValid bool) {
 	source := &c.lists[list]
-	words := source.loadWords()
+	words, accepted, overflows := source.loadWords(), &codes.table, loadSlice(&source.overflows)
 	for index := range min(len(words), len(selected)*pageRowCount/entriesPerWord) {
 		if word := words[index].Load(); word != 0 {
 			rows := accepted[uint8(word)] | accepted[uint8(word>>8)] | (accepted[uint8(word>>16)]|accepted[uint8(word>>24)])<<1 |
 				(accepted[uint8(word>>32)]|accepted[uint8(word>>40)])<<2 | (accepted[uint8(word>>48)]|accepted[uint8(word>>56)])<<3
 			selected[index*entriesPerWord/pageRowCount] |= uint64(rows) << (index * entriesPerWord % pageRowCount)
+		}
+	}
+	for index := range overflows {
+		set := &overflows[index]
+		common := set[3].Load()&codes.set[3] | set[2].Load()&codes.set[2] | set[1].Load()&codes.set[1] | set[0].Load()&codes.set[0]
+		if entryIndex := set.getEntryIndex(); entryIndex/pageRowCount < len(selected) {
+			selected[entryIndex/pageRowCount] |= uint64(convertBool(common != 0)) << (entryIndex % pageRowCount)
 		}
 	}
 	return source.generation == generation && !source.isStale.Load()

@@ -32,7 +32,9 @@ func TestEntryCodesSelectEveryRowOfTheirTermsThroughSweeps(t *testing.T) {
 			termLists[term] = make([]atomic.Uint64, (m.codebook.ListCount()+63)/64)
 			for slot, positions := range selectRows(slots, queries[term]) {
 				for _, position := range positions {
-					codes.AddRows(searcher, []postings.Slot{slot}, []termindex.RowID{termindex.NewRowID(0, position)}, uint8(1+term), termLists[term])
+					codes.AddRows(m.lists, []postings.Slot{slot}, []termindex.RowID{termindex.NewRowID(0, position)}, func(int) *postings.CodedTerm {
+						return &postings.CodedTerm{Code: uint8(postings.FirstCode + 2*term), Lists: termLists[term]}
+					})
 				}
 			}
 		}
@@ -44,7 +46,7 @@ func TestEntryCodesSelectEveryRowOfTheirTermsThroughSweeps(t *testing.T) {
 				allScannedCount += result.ScannedRowCount
 
 				var accepted postings.CodeSet
-				accepted.Add(uint8(1 + term))
+				accepted.Add(uint8(postings.FirstCode + 2*term))
 				query.Selection = searcher.StartSelection()
 				query.Selection.AddCodes(codes, accepted, cast.Slice[uint64](termLists[term]))
 				result, err = searcher.Search(t.Context(), slots, &query)
@@ -72,6 +74,45 @@ func TestEntryCodesSelectEveryRowOfTheirTermsThroughSweeps(t *testing.T) {
 		require.True(t, codes.IsValid(m.lists))
 		m.reloadShard(&m.shards[0])
 		require.False(t, codes.IsValid(m.lists))
+	}
+}
+
+func TestEntryCodesSelectAGroupOnlyForTheTermsOfItsMembers(t *testing.T) {
+	const memberCount, groupCount = 100, 20
+	m, vectors := newModel(t, projectedSeed), map[int][]float32{}
+	for key := range groupCount * memberCount {
+		vectors[10_000+key] = m.drawNearDuplicate(uint64(key/memberCount), 0.01, m.random)
+	}
+	m.applyRows(vectors)
+	views, slots := m.acquireViews()
+	defer replica.ReleaseAll(views)
+	searcher, codes := m.lists.NewSearcher(m.space.ComputeDistances), m.lists.NewEntryCodes()
+	lists := make([]atomic.Uint64, (m.codebook.ListCount()+63)/64)
+	// Each group has every third code, from the first to the last.
+	getCode := func(index int) uint8 { return uint8(postings.FirstCode + 3*(index%(postings.CodeCount/3))) }
+	var rows []termindex.RowID
+	for position := range uint64(len(vectors)) {
+		rows = append(rows, termindex.NewRowID(0, position+1))
+	}
+	codes.AddRows(m.lists, []postings.Slot{m.shards[0].slot}, rows, func(index int) *postings.CodedTerm { return &postings.CodedTerm{Code: getCode(index), Lists: lists} })
+	for offset := range postings.CodeCount {
+		var accepted postings.CodeSet
+		accepted.Add(uint8(postings.FirstCode + offset))
+		query := postings.Query{Vector: m.drawVector(), TopK: len(vectors), TargetRecall: 0.5, MaxCandidateCount: 1 << 30, Selection: searcher.StartSelection()}
+		query.Selection.AddCodes(codes, accepted, cast.Slice[uint64](lists))
+		result, err := searcher.Search(t.Context(), slots, &query)
+		require.NoError(t, err)
+		matchCount := 0
+		for _, hit := range result.Hits {
+			if int(getCode(int(hit.GetPosition()-1))) == postings.FirstCode+offset {
+				matchCount++
+			}
+		}
+		if offset%3 == 0 {
+			require.Equal(t, len(vectors)/(postings.CodeCount/3), matchCount, "code offset %d", offset)
+		} else {
+			require.Zero(t, result.ScannedRowCount, "code offset %d", offset)
+		}
 	}
 }
 

@@ -65,6 +65,8 @@ type slotLocator struct {
 type numberedChunk struct {
 	number uint64
 	chunk  atomic.Pointer[locatorChunk]
+	// denseWords is the first word of a chunk that has all its positions, and otherwise nil. It saves a search the cache miss of the chunk's header.
+	denseWords atomic.Pointer[atomic.Uint32]
 }
 
 // locatorChunk has words for the positions in isPresent. Overwrites leave few live rows among old positions, so it omits the others.
@@ -169,43 +171,47 @@ func findChunk(chunks []numberedChunk, position uint64, hint int) (index int, ex
 // locatedBatchSize rows are located together.
 const locatedBatchSize = 128
 
-// appendWords appends the words of up to locatedBatchSize rows, and may append noWord. slots is indexed by shard.
+// absentWords stands for the words of a position that the locator lacks.
+var absentWords [2]atomic.Uint32
+
+// appendWords appends rowWordCount words for each of up to locatedBatchSize rows. slots is indexed by shard.
 // Each loop has one load per row that depends on no other row, so the CPU overlaps their cache misses.
 func (l *locator) appendWords(words []locatorWord, slots []Slot, rows []termindex.RowID) []locatorWord {
-	var chunks [locatedBatchSize]*locatorChunk
+	var chunks [locatedBatchSize]*numberedChunk
 	var numbered []numberedChunk
-	var chunk *locatorChunk
-	// Rows of one chunk have one result of this division, which keeps their shard.
-	chunkID, shardIndex, hint := ^termindex.RowID(0), ^uint32(0), 0
+	shardIndex := ^uint32(0)
 	for index, row := range rows {
-		if row/locatorChunkLength != chunkID {
-			if row.GetShardIndex() != shardIndex {
-				shardIndex, hint = row.GetShardIndex(), 0
-				numbered = *l.getSlot(slots[shardIndex]).chunks.Load()
-			}
-			if len(numbered) > 0 {
-				// The guess is right unless a sweep has removed whole chunks.
-				if guess := row.GetPosition()/locatorChunkLength - numbered[0].number; guess < uint64(len(numbered)) && numbered[guess].number == row.GetPosition()/locatorChunkLength {
-					hint = int(guess)
-				}
-			}
-			var exists bool
-			chunkID, chunk = row/locatorChunkLength, nil
-			if hint, exists = findChunk(numbered, row.GetPosition(), hint); exists {
-				chunk = numbered[hint].chunk.Load()
-			}
+		if row.GetShardIndex() != shardIndex {
+			shardIndex = row.GetShardIndex()
+			numbered = *l.getSlot(slots[shardIndex]).chunks.Load()
 		}
-		chunks[index] = chunk
-	}
-	var found [locatedBatchSize][]atomic.Uint32
-	for index, row := range rows {
-		if chunks[index] != nil {
-			found[index] = chunks[index].findWords(row.GetPosition(), l.rowWordCount)
+		if len(numbered) == 0 {
+			continue
+		}
+		// The guess is right unless a sweep has removed whole chunks.
+		if guess := row.GetPosition()/locatorChunkLength - numbered[0].number; guess < uint64(len(numbered)) && numbered[guess].number == row.GetPosition()/locatorChunkLength {
+			chunks[index] = &numbered[guess]
+		} else if chunkIndex, exists := findChunk(numbered, row.GetPosition(), 0); exists {
+			chunks[index] = &numbered[chunkIndex]
 		}
 	}
-	for _, rowWords := range found[:len(rows)] {
-		for index := range rowWords {
-			words = append(words, locatorWord(rowWords[index].Load()))
+	var firstWords [locatedBatchSize]*atomic.Uint32
+	for index, row := range rows {
+		if firstWords[index] = &absentWords[0]; chunks[index] == nil {
+			continue
+		}
+		if dense := chunks[index].denseWords.Load(); dense != nil {
+			firstWords[index] = (*atomic.Uint32)(unsafe.Add(unsafe.Pointer(dense), int(row.GetPosition()%locatorChunkLength)*l.rowWordCount*locatorWordSize))
+		} else if found := chunks[index].chunk.Load().findWords(row.GetPosition(), l.rowWordCount); found != nil {
+			firstWords[index] = &found[0]
+		}
+	}
+	start := len(words)
+	words = slices.Grow(words, len(rows)*l.rowWordCount)[:start+len(rows)*l.rowWordCount]
+	for offset := range l.rowWordCount {
+		output, stride := words[start+offset:], l.rowWordCount
+		for index, first := range firstWords[:len(rows)] {
+			output[index*stride] = locatorWord((*atomic.Uint32)(unsafe.Add(unsafe.Pointer(first), offset*locatorWordSize)).Load())
 		}
 	}
 	return words
@@ -288,7 +294,12 @@ func (l *locator) replaceChunk(target *numberedChunk, isPresent func(words []ato
 			copied[word].Store(source[word].Load())
 		}
 	}
+	var denseWords *atomic.Uint32
+	if count == locatorChunkLength {
+		denseWords = &next.words[0]
+	}
 	target.chunk.Store(next)
+	target.denseWords.Store(denseWords)
 	l.retireChunk(previous)
 	return next
 }

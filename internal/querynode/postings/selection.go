@@ -15,19 +15,15 @@ type Selection struct {
 	// settlingID is 0 if the lists were settled before the first row was located.
 	settlingID uint64
 	// heads is indexed by list. An element is 0, or 1 more than the index in entries of the list's last one.
-	heads         []uint32
-	entries       []selectedEntry
-	selectedLists []uint32
+	heads   []uint32
+	entries []selectedEntry
 	// isGroupSelected has a bit for each of groupIDs.
 	isGroupSelected []uint64
 	groupIDs        []groupID
 	// codes is nil, or selects the entries of codedLists whose codes are 1 in acceptedCodes.
 	codes         *EntryCodes
 	codedLists    []uint64
-	acceptedCodes [mixedCode + 1]uint8
-
-	words     []locatorWord
-	locations []location
+	acceptedCodes acceptedCodes
 }
 
 // selectedEntry has the generation and the index of a location. previous is as an element of Selection.heads.
@@ -39,13 +35,13 @@ func (s *Searcher) StartSelection() *Selection {
 	if selection.heads == nil {
 		selection.lists, selection.heads = lists, make([]uint32, lists.codebook.ListCount())
 	}
-	for _, list := range selection.selectedLists {
-		selection.heads[list] = 0
+	if len(selection.entries) > 0 {
+		clear(selection.heads)
 	}
 	for _, id := range selection.groupIDs {
 		selection.isGroupSelected[id/64] = 0
 	}
-	selection.entries, selection.selectedLists, selection.groupIDs = selection.entries[:0], selection.selectedLists[:0], selection.groupIDs[:0]
+	selection.entries, selection.groupIDs = selection.entries[:0], selection.groupIDs[:0]
 	selection.isAll, selection.codes, selection.codedLists = !lists.canLocateRows(), nil, nil
 	if selection.settlingID = 0; lists.settledLayerCount.Load() > 0 {
 		selection.settlingID = lists.settlingID.Load()
@@ -63,50 +59,68 @@ func (s *Selection) AddRows(slots []Slot, rows []termindex.RowID) {
 	if s.isAll {
 		return
 	}
-	for _, at := range s.locateRows(slots, rows) {
-		if list := at.getList(); int(list) < len(s.heads) {
-			if s.heads[list] == 0 {
-				s.selectedLists = append(s.selectedLists, list)
-			}
-			s.entries = append(s.entries, selectedEntry{uint32(at), s.heads[list]})
-			s.heads[list] = uint32(len(s.entries))
+	locator := &s.lists.locator
+	var wordBuffer [2 * locatedBatchSize]locatorWord
+	for batch := range slices.Chunk(rows, locatedBatchSize) {
+		// The rows of groups and the others are mixed at random, so this loop separates them without a branch.
+		words := locator.appendWords(wordBuffer[:0], slots, batch)
+		var groupWords [len(wordBuffer)]locatorWord
+		entryCount, groupCount := 0, 0
+		for _, word := range words {
+			words[entryCount], groupWords[groupCount%len(groupWords)] = word, word
+			entryCount, groupCount = entryCount+convertBool(int32(word) > 0), groupCount+int(word/groupWordFlag)
 		}
+		var locations [2 * len(wordBuffer)]location
+		for index, word := range words[:entryCount] {
+			locations[index] = locator.unpackLocation(word)
+		}
+		for _, id := range s.addGroups(groupWords[:groupCount]) {
+			g := s.lists.groups.getGroup(id)
+			locations[entryCount], locations[entryCount+1], entryCount = location(g.first.Load()), location(g.second.Load()), entryCount+2
+		}
+		s.addLocations(locations[:entryCount])
 	}
 }
 
-// locateRows returns the locations of the entries of rows, except those of groups that it has returned before. Some are noLocation.
-func (s *Selection) locateRows(slots []Slot, rows []termindex.RowID) []location {
-	locator, firstGroup := &s.lists.locator, len(s.groupIDs)
-	s.words, s.locations = s.words[:0], s.locations[:0]
-	for batch := range slices.Chunk(rows, locatedBatchSize) {
-		s.words = locator.appendWords(s.words, slots, batch)
-	}
-	for _, word := range s.words {
-		if word&groupWordFlag == 0 {
-			s.locations = append(s.locations, locator.unpackLocation(word))
-			continue
-		}
+// addGroups returns the IDs of those of words that were not yet selected.
+func (s *Selection) addGroups(words []locatorWord) []groupID {
+	start, end := len(s.groupIDs), len(s.groupIDs)
+	ids := slices.Grow(s.groupIDs, len(words))[:start+len(words)]
+	for _, word := range words {
 		id := groupID(word &^ groupWordFlag)
 		if missingCount := int(id/64) + 1 - len(s.isGroupSelected); missingCount > 0 {
 			s.isGroupSelected = append(s.isGroupSelected, make([]uint64, missingCount)...)
 		}
-		if selected, bit := &s.isGroupSelected[id/64], uint64(1)<<(id%64); *selected&bit == 0 {
-			*selected, s.groupIDs = *selected|bit, append(s.groupIDs, id)
+		selected := &s.isGroupSelected[id/64]
+		ids[end] = id
+		end, *selected = end+int(^*selected>>(id%64)&1), *selected|1<<(id%64)
+	}
+	s.groupIDs = ids[:end]
+	return ids[start:end]
+}
+
+// addLocations ignores noLocation.
+func (s *Selection) addLocations(locations []location) {
+	heads, entries := s.heads, s.entries
+	for _, at := range locations {
+		if list := at.getList(); int(list) < len(heads) {
+			entries = append(entries, selectedEntry{uint32(at), heads[list]})
+			heads[list] = uint32(len(entries))
 		}
 	}
-	for _, id := range s.groupIDs[firstGroup:] {
-		g := s.lists.groups.getGroup(id)
-		s.locations = append(s.locations, location(g.first.Load()), location(g.second.Load()))
+	s.entries = entries
+}
+
+func convertBool(value bool) int {
+	if value {
+		return 1
 	}
-	return s.locations
+	return 0
 }
 
 // AddCodes selects the entries with one of accepted, which are in the lists with a bit in bitmap. It may be called once.
 func (s *Selection) AddCodes(codes *EntryCodes, accepted CodeSet, bitmap []uint64) {
-	accepted.Add(mixedCode)
-	for code := range s.acceptedCodes {
-		s.acceptedCodes[code] = uint8(accepted[code/64] >> (code % 64) & 1)
-	}
+	s.acceptedCodes.assignSet(accepted)
 	s.codes, s.codedLists = codes, bitmap
 }
 
