@@ -6024,6 +6024,8 @@ type ChangesRequest struct {
 	OmitVectors bool `protobuf:"varint,9,opt,name=omit_vectors,json=omitVectors,proto3" json:"omit_vectors,omitempty"`
 	// For gRPC only: return each vector in Change.stored_vector.
 	UseStoredVectors bool `protobuf:"varint,10,opt,name=use_stored_vectors,json=useStoredVectors,proto3" json:"use_stored_vectors,omitempty"`
+	// For gRPC only. See ScanRequest.
+	UseAttributesJson bool `protobuf:"varint,11,opt,name=use_attributes_json,json=useAttributesJson,proto3" json:"use_attributes_json,omitempty"`
 	// As in SearchRequest.
 	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6126,6 +6128,13 @@ func (x *ChangesRequest) GetOmitVectors() bool {
 func (x *ChangesRequest) GetUseStoredVectors() bool {
 	if x != nil {
 		return x.UseStoredVectors
+	}
+	return false
+}
+
+func (x *ChangesRequest) GetUseAttributesJson() bool {
+	if x != nil {
+		return x.UseAttributesJson
 	}
 	return false
 }
@@ -6265,8 +6274,10 @@ type ChangesResponse struct {
 	RemainingCount uint64 `protobuf:"varint,5,opt,name=remaining_count,json=remainingCount,proto3" json:"remaining_count,omitempty"`
 	// For gRPC only: with use_stored_vectors, the collection's vector_type.
 	StoredVectorType string `protobuf:"bytes,6,opt,name=stored_vector_type,json=storedVectorType,proto3" json:"stored_vector_type,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For gRPC only: with use_attributes_json, a JSON array of the attributes of changes, which then have none.
+	AttributesJson []byte `protobuf:"bytes,7,opt,name=attributes_json,json=attributesJson,proto3" json:"attributes_json,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangesResponse) Reset() {
@@ -6339,6 +6350,13 @@ func (x *ChangesResponse) GetStoredVectorType() string {
 		return x.StoredVectorType
 	}
 	return ""
+}
+
+func (x *ChangesResponse) GetAttributesJson() []byte {
+	if x != nil {
+		return x.AttributesJson
+	}
+	return nil
 }
 
 type CountRequest struct {
@@ -9204,7 +9222,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\tR\bposition\x12'\n" +
-	"\x0fattributes_json\x18\x04 \x01(\fR\x0eattributesJson\"\x95\x03\n" +
+	"\x0fattributes_json\x18\x04 \x01(\fR\x0eattributesJson\"\xc5\x03\n" +
 	"\x0eChangesRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -9219,7 +9237,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vconsistency\x18\b \x01(\tR\vconsistency\x12!\n" +
 	"\fomit_vectors\x18\t \x01(\bR\vomitVectors\x12,\n" +
 	"\x12use_stored_vectors\x18\n" +
-	" \x01(\bR\x10useStoredVectors\x12\x1f\n" +
+	" \x01(\bR\x10useStoredVectors\x12.\n" +
+	"\x13use_attributes_json\x18\v \x01(\bR\x11useAttributesJson\x12\x1f\n" +
 	"\vexpected_id\x18\x0f \x01(\tR\n" +
 	"expectedIdB\b\n" +
 	"\x06_limitB\r\n" +
@@ -9235,7 +9254,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x0eexact_integers\x18\x06 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\x12#\n" +
 	"\rstored_vector\x18\a \x01(\fR\fstoredVector\x12\x14\n" +
 	"\x05shard\x18\b \x01(\rR\x05shard\x12\x1a\n" +
-	"\bposition\x18\t \x01(\x04R\bposition\"\xf4\x01\n" +
+	"\bposition\x18\t \x01(\x04R\bposition\"\x9d\x02\n" +
 	"\x0fChangesResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.veclog.v1.ChangeR\achanges\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
@@ -9244,7 +9263,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\fis_caught_up\x18\x04 \x01(\bR\n" +
 	"isCaughtUp\x12'\n" +
 	"\x0fremaining_count\x18\x05 \x01(\x04R\x0eremainingCount\x12,\n" +
-	"\x12stored_vector_type\x18\x06 \x01(\tR\x10storedVectorType\"\xae\x02\n" +
+	"\x12stored_vector_type\x18\x06 \x01(\tR\x10storedVectorType\x12'\n" +
+	"\x0fattributes_json\x18\a \x01(\fR\x0eattributesJson\"\xae\x02\n" +
 	"\fCountRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +

@@ -2089,6 +2089,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r.Consistency = m.Consistency
 	r.OmitVectors = m.OmitVectors
 	r.UseStoredVectors = m.UseStoredVectors
+	r.UseAttributesJson = m.UseAttributesJson
 	r.ExpectedId = m.ExpectedId
 	if rhs := m.Limit; rhs != nil {
 		tmpVal := *rhs
@@ -2163,6 +2164,11 @@ func (m *ChangesResponse) CloneVT() *ChangesResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Changes = tmpContainer
+	}
+	if rhs := m.AttributesJson; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AttributesJson = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -5739,6 +5745,9 @@ func (this *ChangesRequest) EqualVT(that *ChangesRequest) bool {
 	if this.UseStoredVectors != that.UseStoredVectors {
 		return false
 	}
+	if this.UseAttributesJson != that.UseAttributesJson {
+		return false
+	}
 	if this.ExpectedId != that.ExpectedId {
 		return false
 	}
@@ -5837,6 +5846,9 @@ func (this *ChangesResponse) EqualVT(that *ChangesResponse) bool {
 		return false
 	}
 	if this.StoredVectorType != that.StoredVectorType {
+		return false
+	}
+	if string(this.AttributesJson) != string(that.AttributesJson) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -12522,6 +12534,16 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.UseAttributesJson {
+		i--
+		if m.UseAttributesJson {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.UseStoredVectors {
 		i--
 		if m.UseStoredVectors {
@@ -12731,6 +12753,13 @@ func (m *ChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AttributesJson) > 0 {
+		i -= len(m.AttributesJson)
+		copy(dAtA[i:], m.AttributesJson)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AttributesJson)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.StoredVectorType) > 0 {
 		i -= len(m.StoredVectorType)
@@ -17041,6 +17070,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	if m.UseStoredVectors {
 		n += 2
 	}
+	if m.UseAttributesJson {
+		n += 2
+	}
 	l = len(m.ExpectedId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -17117,6 +17149,10 @@ func (m *ChangesResponse) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingCount))
 	}
 	l = len(m.StoredVectorType)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AttributesJson)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -32272,6 +32308,26 @@ func (m *ChangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UseStoredVectors = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UseAttributesJson", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UseAttributesJson = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedId", wireType)
@@ -32843,6 +32899,40 @@ func (m *ChangesResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StoredVectorType = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributesJson", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttributesJson = append(m.AttributesJson[:0], dAtA[iNdEx:postIndex]...)
+			if m.AttributesJson == nil {
+				m.AttributesJson = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -53322,6 +53412,26 @@ func (m *ChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UseStoredVectors = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UseAttributesJson", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UseAttributesJson = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedId", wireType)
@@ -53910,6 +54020,37 @@ func (m *ChangesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.StoredVectorType = stringValue
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributesJson", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttributesJson = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

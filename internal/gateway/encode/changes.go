@@ -1,6 +1,8 @@
 package encode
 
 import (
+	"slices"
+
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
@@ -25,4 +27,9 @@ func ConvertChanges(shards []uint32, changes [][]*querypb.Change, storedType vec
 			}
 		}
 	}
+}
+
+// ExtractChangedAttributesJSON is ExtractAttributesJSON for the changes of all shards.
+func ExtractChangedAttributesJSON(changes [][]*querypb.Change) ([]byte, error) {
+	return extractAttributesJSON(slices.Concat(changes...), func(change *querypb.Change) *[]byte { return &change.Attributes })
 }

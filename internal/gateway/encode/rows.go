@@ -114,13 +114,17 @@ func ConvertHits(ctx context.Context, hits []*querypb.Hit, hasScores bool, store
 }
 
 // ExtractAttributesJSON removes the attributes from rows, and returns them as a JSON array.
-func ExtractAttributesJSON(rows []*querypb.Row) (data []byte, err error) {
+func ExtractAttributesJSON(rows []*querypb.Row) ([]byte, error) {
+	return extractAttributesJSON(rows, func(row *querypb.Row) *[]byte { return &row.Attributes })
+}
+
+func extractAttributesJSON[Row interface{ GetKey() string }](rows []Row, getAttributes func(Row) *[]byte) (data []byte, err error) {
 	data = []byte{'['}
 	for index, row := range rows {
-		if data, err = attributes.AppendJSON(appendSeparator(data, index), row.Attributes); err != nil {
-			return nil, apierror.New(codes.Internal, "row with key %q: %v", row.Key, err)
+		if data, err = attributes.AppendJSON(appendSeparator(data, index), *getAttributes(row)); err != nil {
+			return nil, apierror.New(codes.Internal, "row with key %q: %v", row.GetKey(), err)
 		}
-		row.Attributes = nil
+		*getAttributes(row) = nil
 	}
 	return append(data, ']'), nil
 }

@@ -123,5 +123,10 @@ func (r *reader) readChanges(ctx context.Context, request *veclogv1.ChangesReque
 	if request.UseStoredVectors {
 		response.StoredVectorType = space.Type.String()
 	}
+	if request.UseAttributesJson {
+		if response.AttributesJson, err = encode.ExtractChangedAttributesJSON(page.Changes); err != nil {
+			return nil, err
+		}
+	}
 	return reservation.HoldRows(encode.NewRows(response, "changes", encode.ConvertChanges(page.Shards, page.Changes, space.Type, request.UseStoredVectors)))
 }

@@ -1025,7 +1025,7 @@ class ScanResponse(_message.Message):
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[str] = ..., attributes_json: _Optional[bytes] = ...) -> None: ...
 
 class ChangesRequest(_message.Message):
-    __slots__ = ("collection", "cursor", "limit", "wait", "part", "part_count", "positions", "consistency", "omit_vectors", "use_stored_vectors", "expected_id")
+    __slots__ = ("collection", "cursor", "limit", "wait", "part", "part_count", "positions", "consistency", "omit_vectors", "use_stored_vectors", "use_attributes_json", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
@@ -1036,6 +1036,7 @@ class ChangesRequest(_message.Message):
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
     OMIT_VECTORS_FIELD_NUMBER: _ClassVar[int]
     USE_STORED_VECTORS_FIELD_NUMBER: _ClassVar[int]
+    USE_ATTRIBUTES_JSON_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     collection: str
     cursor: str
@@ -1047,8 +1048,9 @@ class ChangesRequest(_message.Message):
     consistency: str
     omit_vectors: bool
     use_stored_vectors: bool
+    use_attributes_json: bool
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., cursor: _Optional[str] = ..., limit: _Optional[int] = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., part: _Optional[int] = ..., part_count: _Optional[int] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., omit_vectors: bool = ..., use_stored_vectors: bool = ..., expected_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, collection: _Optional[str] = ..., cursor: _Optional[str] = ..., limit: _Optional[int] = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., part: _Optional[int] = ..., part_count: _Optional[int] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., omit_vectors: bool = ..., use_stored_vectors: bool = ..., use_attributes_json: bool = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class Change(_message.Message):
     __slots__ = ("key", "deleted", "version", "vector", "attributes", "exact_integers", "stored_vector", "shard", "position")
@@ -1073,20 +1075,22 @@ class Change(_message.Message):
     def __init__(self, key: _Optional[str] = ..., deleted: bool = ..., version: _Optional[int] = ..., vector: _Optional[_Iterable[float]] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., stored_vector: _Optional[bytes] = ..., shard: _Optional[int] = ..., position: _Optional[int] = ...) -> None: ...
 
 class ChangesResponse(_message.Message):
-    __slots__ = ("changes", "next_cursor", "position", "is_caught_up", "remaining_count", "stored_vector_type")
+    __slots__ = ("changes", "next_cursor", "position", "is_caught_up", "remaining_count", "stored_vector_type", "attributes_json")
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     IS_CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
     REMAINING_COUNT_FIELD_NUMBER: _ClassVar[int]
     STORED_VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTES_JSON_FIELD_NUMBER: _ClassVar[int]
     changes: _containers.RepeatedCompositeFieldContainer[Change]
     next_cursor: str
     position: str
     is_caught_up: bool
     remaining_count: int
     stored_vector_type: str
-    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[str] = ..., is_caught_up: bool = ..., remaining_count: _Optional[int] = ..., stored_vector_type: _Optional[str] = ...) -> None: ...
+    attributes_json: bytes
+    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[str] = ..., is_caught_up: bool = ..., remaining_count: _Optional[int] = ..., stored_vector_type: _Optional[str] = ..., attributes_json: _Optional[bytes] = ...) -> None: ...
 
 class CountRequest(_message.Message):
     __slots__ = ("collection", "positions", "consistency", "filter", "expected_id", "text", "text_operator", "facets", "facet_limit")
