@@ -1,6 +1,7 @@
 package querynode
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -145,5 +146,6 @@ func (b *candidateBatch) selectMatches(ctx context.Context, filter *rowFilter, r
 			matches = append(matches, row)
 		}
 	}
-	return matches, filter.getError()
+	// A filter rejects every row once ctx has ended.
+	return matches, cmp.Or(filter.getError(), ctx.Err())
 }

@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"testing"
@@ -54,6 +55,25 @@ func TestFullPassReportsRowThatChangesDuringAWait(t *testing.T) {
 		return err
 	}).readInParallel(t.Context(), job, 1, nil)
 	require.ErrorIs(t, err, replica.ErrCorrupt)
+}
+
+// A change of the extensions cancels one attempt of a search, whose call goes on.
+func TestCanceledSelectionOfMatchesFailsInsteadOfOmittingThem(t *testing.T) {
+	f, _ := startSealedFixture(t, 20)
+	filter, err := compileRowFilter(t.Context(), titleFilter)
+	require.NoError(t, err)
+	shards := []*servedShard{f.getShard(0)}
+	read := beginFilteredRead(f.node.getAssignment()[f.schema.Id].indexes, shards, filter)
+	defer read.end()
+	job := f.node.cores.StartJob(t.Context(), getReadClass(shards, kindRowRead, filter))
+	defer job.Finish()
+	attemptContext, cancel := context.WithCancel(t.Context())
+	cancel()
+	err = newCandidateReader(read.termLookup, func(batch *candidateBatch) error {
+		_, err := batch.selectMatches(attemptContext, filter, batch.rows)
+		return err
+	}).readInParallel(t.Context(), job, 1, nil)
+	require.ErrorIs(t, err, context.Canceled)
 }
 
 func TestScanReportsRowThatChangesDuringAWait(t *testing.T) {
