@@ -142,6 +142,20 @@ which in a new topic last until their timeout. `TestExtensionsAndSignaturesWaitF
 
 An extension still waits for the computation of one step of a sweep or relocation. The effect at 360 million rows was not measured with this change alone.
 
+## The first extension is outgrown
+
+The first 6,000 rows of a topic can be a few shoots, whose lists and projection describe the later rows badly. Such an extension was replaced only once its lists had twice the size of the base's.
+These are held-out searches in process, among 200,000 rows of a topic in shoots, for three different beginnings of that topic. Each is a single run.
+
+| Trained on | Entries | Refined rows | µs |
+|---|---|---|---|
+| The first 6,000 rows | 27,100; 63,500; 38,600 | 1,096; 5,469; 987 | 476; 2,801; 690 |
+| 8,000 of the first 24,000 | 11,200; 18,700; 15,500 | 376; 1,240; 797 | 252; 632; 332 |
+
+A third training, at 96,000 rows, gained at most another 8% on a fourth beginning. An extension for fewer than 20,000 rows is therefore replaced once, when it has three times its rows, and at a high priority.
+On idle cores, that replacement took 25 s to train and 11 s to apply on four saturated cores. A replacement also no longer searches up to 524,000 rows for outliers, which it discarded, and a node with eight cores always spares it one.
+The last two changes were not measured by themselves.
+
 ## What remains
 
 - **The first seconds still miss the target.** Detection, training and the switch take about 0.5, 0.5 and 0.3 s on these cores. Twice the normal p99 needs a search of an unknown topic that is not 15 times as costly.

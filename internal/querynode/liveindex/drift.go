@@ -35,6 +35,9 @@ const (
 	// That must also hold for the mean of its neighborListCount nearest lists. Searches scan those together, so one large list, as
 	// of a run of near-duplicates, adds little to their cost, and no extension would lower it.
 	neighborListCount = 8
+	// The first rows of a topic are often a few runs of near-duplicates, which describe it badly. An extension that was trained for fewer than
+	// minMatureRowCount rows is therefore outgrown once it has outgrowthRatio times as many, and all its lists then count as too large.
+	minMatureRowCount, outgrowthRatio = 20_000, 3
 	// usualOutlierShare of the rows may be outliers. minExcessCount further ones on this node suffice to train an extension.
 	usualOutlierShare = 0.03
 	minExcessCount    = 4096
@@ -134,9 +137,22 @@ type outlierSample struct {
 	excessCount, weight float64
 }
 
+// listOutgrownLayers has an element for each layer.
+func (g *layerSet) listOutgrownLayers() []bool {
+	layers := g.codebook.ListLayers()
+	isOutgrown := make([]bool, len(layers))
+	for _, extension := range listExtensions(g.collection.metadata.Load(), g.id) {
+		if layer := slices.Index(g.extensionIDs, extension.Id) + 1; layer > 0 && extension.RowCount < minMatureRowCount {
+			rowCount := g.lists.CountRowsFrom(layers[layer-1].ListCount()) - g.lists.CountRowsFrom(layers[layer].ListCount())
+			isOutgrown[layer] = rowCount >= max(outgrowthRatio*int(extension.RowCount), minExcessCount)
+		}
+	}
+	return isOutgrown
+}
+
 // findOutliers encodes about sampleCount rows of window.
 func (g *layerSet) findOutliers(ctx context.Context, window logWindow, sampleCount int, workers parallel.Workers) (outlierSample, error) {
-	layers := g.codebook.ListLayers()
+	layers, isOutgrown := g.codebook.ListLayers(), g.listOutgrownLayers()
 	sample, weight := window.chooseRows(sampleCount)
 	found := outlierSample{rows: rowSample{}, lists: map[*Shard][]uint32{}, oversizedCounts: make([]int, len(layers)), weight: weight}
 	meanSize, hashes := float64(g.lists.GetEntryCount())/float64(layers[0].ListCount()), map[uint64]bool{}
@@ -151,7 +167,9 @@ func (g *layerSet) findOutliers(ctx context.Context, window logWindow, sampleCou
 			isOversized, hash := float64(g.lists.GetListSize(list)) > maxSize+listSizeSlack, xxhash.Sum64(row.GetStoredVector())
 			isRemote := encoder.encoder.GetRelativeResidual() > maxRelativeResidual
 			// Only the size of an extension's lists is counted apart.
-			if isOversized = isOversized && (layer > 0 || !isRemote); isOversized {
+			if isOutgrown[layer] {
+				isOversized = true
+			} else if isOversized = isOversized && (layer > 0 || !isRemote); isOversized {
 				query.Prepare(g.collection.space.Type.Decode(row.GetStoredVector(), &encoder.values))
 				isOversized = g.computeMeanListSize(query.GetProbes(neighborListCount)) > maxSize+listSizeSlack
 			}

@@ -123,3 +123,36 @@ func TestExtensionOfAFewNearDuplicatesIsTrainedAgainOnMoreRows(t *testing.T) {
 	require.EqualValues(t, fixtureKeyCount, detector.window.countPositions())
 	require.Zero(t, detector.retryTime)
 }
+
+func TestExtensionOfTheFirstRowsOfATopicIsReplacedOnceItIsOutgrown(t *testing.T) {
+	const trainedRowCount = 2000
+	generator, base := trainBase(t)
+	topic := generator.SelectTopic(synthetic.UnseenTopic)
+	f, detector := startListFixture(t, base, 1<<30), &driftDetector{}
+	f.insertRows(60_000, generator.FillRow)
+	f.requestExtensions(&extensionRequest{loadedCodebook{extensionIDs: []uint64{1}, codebook: trainExtension(t, base, topic)}, []uint64{0}})
+	for f.extensionRequest.Load() != nil {
+		<-f.collection.changed
+	}
+	setTrainedRowCount := func(rowCount uint64) {
+		f.collection.metadata.Store(&metapb.Index{Extensions: []*metapb.Codebook{{Id: 1, BaseId: f.id, RowCount: rowCount}}})
+	}
+	setTrainedRowCount(trainedRowCount)
+	layers := f.getLayers()
+	require.False(t, detector.checkRows(t.Context(), layers))
+	detector.recordAttempt(nil)
+	f.insertRows((outgrowthRatio-1)*trainedRowCount, topic.FillRow)
+	require.Equal(t, []bool{false, false}, layers.listOutgrownLayers())
+	require.False(t, detector.checkRows(t.Context(), layers))
+
+	f.insertRows(4*minExcessCount, topic.FillRow)
+	require.True(t, detector.checkRows(t.Context(), layers))
+	outliers, err := layers.sampleOutliers(t.Context(), detector.window, detector.excessCount, parallel.Workers{})
+	require.NoError(t, err)
+	require.Equal(t, 1, layers.chooseKeptLayerCount(outliers))
+	require.Less(t, outliers.rows.countRows(), 2*firstLookOutlierCount)
+
+	f.insertRows(outgrowthRatio*minMatureRowCount, topic.FillRow)
+	setTrainedRowCount(minMatureRowCount)
+	require.Equal(t, []bool{false, false}, layers.listOutgrownLayers())
+}

@@ -25,6 +25,10 @@ const (
 	// maxWindowSampleCount bounds the rows that are encoded to find the outliers, and gateSampleCount those that fit a gate.
 	maxWindowSampleCount = 1 << 19
 	gateSampleCount      = 1 << 14
+	// If minReplacedShare of about firstLookOutlierCount outliers are in the oversized lists of one extension, no further ones are sampled.
+	firstLookOutlierCount, minReplacedShare = 256, 0.8
+	// From minSlotCoreCount cores on, a node always spares one core for a large extension.
+	minSlotCoreCount = 8
 	// An extension with fewer than mergeRatio times the rows of a new one is merged into that.
 	mergeRatio = 4
 	// A row that is an outlier costs searches about as much as outlierWeight rows of an extension.
@@ -61,10 +65,10 @@ func countSharedIDs(left, right []uint64) (count int) {
 }
 
 // isExtensionHighPriority takes the number of rows to encode, most of which may be of other topics. The first extension of a topic makes its
-// searches about 60 times cheaper, and they may saturate the node until then. A replacement saves them little, and can wait unless they queue.
+// searches about 60 times cheaper, and they may saturate the node until then. The replacement of a small one makes them two to four times cheaper.
 func (n *Node) isExtensionHighPriority(rowCount int, isReplacement bool) bool {
 	if isReplacement {
-		return rowCount <= maxHighPriorityRowCount && n.HasReadBacklog()
+		return rowCount <= maxHighPriorityRowCount
 	}
 	limit := max(maxHighPriorityRowCount, highPriorityRowsPerCore*processors.GetComputeWorkerCount())
 	return rowCount <= limit || rowCount <= backlogRowFactor*limit && n.HasReadBacklog()
@@ -91,11 +95,11 @@ func (n *Node) acquireExtensionWorkers(ctx context.Context, isHighPriority bool)
 	})
 }
 
-// getLargeExtensionWorkers takes only idle cores. The extension may be the cure for a backlog of reads, and then takes one core more.
+// getLargeExtensionWorkers takes the idle cores. The extension may be the cure for a lack of those, so it takes one core more while reads queue, or on a large node.
 func (n *Node) getLargeExtensionWorkers() parallel.Workers {
 	workers := processors.NewLowPriorityWorkers(processors.GetComputeWorkerCount())
 	workers.Acquire = func(ctx context.Context) (func(), error) {
-		if n.HasReadBacklog() {
+		if n.HasReadBacklog() || processors.GetComputeWorkerCount() >= minSlotCoreCount {
 			return processors.AcquireSlotOrIdleCore(ctx, n.extensionSlot)
 		}
 		return processors.AcquireIdleCore(ctx)
@@ -191,13 +195,28 @@ func (g *layerSet) sampleLists(firstList, count int) rowSample {
 	return sample
 }
 
+// sampleOutliers returns the outliers of window, which has about excessCount, that a training needs. Those are few if most are in the oversized
+// lists of an extension, because its replacement samples these lists instead.
+func (g *layerSet) sampleOutliers(ctx context.Context, window logWindow, excessCount float64, workers parallel.Workers) (outlierSample, error) {
+	findOutliers := func(outlierCount int) (outlierSample, error) {
+		return g.findOutliers(ctx, window, int(min(float64(outlierCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
+	}
+	if len(g.extensionIDs) > 0 {
+		outliers, err := findOutliers(firstLookOutlierCount)
+		if err != nil || 2*outliers.excessCount >= excessCount && float64(slices.Max(outliers.oversizedCounts[1:])) >= minReplacedShare*float64(outliers.rows.countRows()) {
+			return outliers, err
+		}
+	}
+	_, sampleCount := g.chooseExtensionSize(excessCount)
+	return findOutliers(sampleCount)
+}
+
 // addExtension trains and publishes an extension for the outliers that detector has found.
 func (g *layerSet) addExtension(ctx context.Context, detector *driftDetector) error {
 	c, startTime, window, excessCount := g.collection, time.Now(), detector.window, detector.excessCount
 	workers, release := c.acquireExtensionWorkers(ctx, c.isExtensionHighPriority(int(window.countPositions()), false))
 	defer release()
-	_, sampleCount := g.chooseExtensionSize(excessCount)
-	outliers, err := g.findOutliers(ctx, window, int(min(float64(sampleCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
+	outliers, err := g.sampleOutliers(ctx, window, excessCount, workers)
 	if err != nil || outliers.excessCount < min(excessCount, minExcessCount)/2 {
 		return err
 	}

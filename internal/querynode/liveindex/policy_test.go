@@ -6,13 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReplacementOfAnExtensionIsHighPriorityOnlyWhileReadsQueue(t *testing.T) {
+func TestReplacementOfAnExtensionIsHighPriorityOnlyIfItIsSmall(t *testing.T) {
 	node, hasBacklog := &Node{}, false
 	node.HasReadBacklog = func() bool { return hasBacklog }
 	require.True(t, node.isExtensionHighPriority(minExcessCount, false))
-	require.False(t, node.isExtensionHighPriority(minExcessCount, true))
-	hasBacklog = true
 	require.True(t, node.isExtensionHighPriority(minExcessCount, true))
+	hasBacklog = true
 	require.False(t, node.isExtensionHighPriority(maxHighPriorityRowCount+1, true))
 }
 
