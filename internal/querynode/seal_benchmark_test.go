@@ -76,7 +76,7 @@ func drawBenchmarkVector(random *rand.Rand, dimension int) []float32 {
 	return values
 }
 
-func readCPUTime(b *testing.B) time.Duration {
+func readCPUTime(b testing.TB) time.Duration {
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

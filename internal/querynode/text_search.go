@@ -35,6 +35,12 @@ func checkTextCoverage(ranking *termindex.Ranking, views []*replica.View) error 
 	return nil
 }
 
+// hitCollector is bestHits or groupedTopK.
+type hitCollector interface {
+	collectHits(hits []replica.Hit) (maxDistance float32)
+	appendResult(output []replica.Hit) []replica.Hit
+}
+
 // textSearch finds the best matches of a text in the views of a lookup.
 type textSearch struct {
 	query *searchQuery
@@ -45,7 +51,7 @@ type textSearch struct {
 	core     *scheduler.Core
 	verifier fieldVerifier
 	// best holds negated scores as distances. No row below minScore can enter it.
-	best     *groupedTopK[replica.Hit]
+	best     hitCollector
 	minScore float32
 	hits     []replica.Hit
 }
@@ -60,7 +66,10 @@ func findTextHits(ctx context.Context, core *scheduler.Core, query *searchQuery,
 	if err := checkTextCoverage(ranking, lookup.views); err != nil {
 		return nil, searchCost{}, err
 	}
-	search := &textSearch{query: query, lookup: lookup, core: core, verifier: newFieldVerifier(core, false), best: &newCandidateScorer(nil, query).best}
+	search := &textSearch{query: query, lookup: lookup, core: core, verifier: newFieldVerifier(core, false), best: &bestHits{topK: query.TopK}}
+	if query.grouping != nil {
+		search.best = &newCandidateScorer(nil, query).best
+	}
 	err := replica.GuardReads(lookup.iterateViews(), func() error {
 		if err := search.addIndexedRows(ctx, ranking); err != nil {
 			return err

@@ -172,17 +172,13 @@ func (l *WordList) ReadFrequencies(rows []uint32, frequencies []uint8) {
 		l.readBitmapFrequencies(rows, frequencies)
 		return
 	}
-	decodedIndex := 0
 	for index, row := range rows {
 		if block := min(row>>l.shift, l.blockCount-1); !isInline && block != l.decodedBlock {
-			l.decodedRows, l.decodedBlock, decodedIndex = l.file.appendPartitionRows(l.decodedRows[:0], l.list, block, &l.partitionBuffer), block, 0
+			l.decodedRows, l.decodedBlock = l.file.appendPartitionRows(l.decodedRows[:0], l.list, block, &l.partitionBuffer), block
 		}
 		decoded := l.decodedRows
-		for decodedIndex < len(decoded) && decoded[decodedIndex] < row {
-			decodedIndex++
-		}
-		switch {
-		case decodedIndex == len(decoded) || decoded[decodedIndex] != row:
+		switch decodedIndex := findLastNotAbove(decoded, row); {
+		case len(decoded) == 0 || decoded[decodedIndex] != row:
 			frequencies[index] = 0
 		case isInline:
 			frequencies[index] = l.decodedFrequencies[decodedIndex]
@@ -190,6 +186,14 @@ func (l *WordList) ReadFrequencies(rows []uint32, frequencies []uint8) {
 			frequencies[index] = l.readFrequency(l.decodedBlock, func() uint32 { return uint32(decodedIndex) })
 		}
 	}
+}
+
+// findLastNotAbove returns the index of the last of rows, which ascend, that is at most row, or else 0. No branch depends on row.
+func findLastNotAbove(rows []uint32, row uint32) (index int) {
+	for count := len(rows); count > 1; count -= count / 2 {
+		index += count / 2 * int(convertBool(rows[index+count/2] <= row))
+	}
+	return index
 }
 
 // readFrequency returns that of the posting in block that countEarlier postings of block precede.

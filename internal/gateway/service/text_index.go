@@ -126,13 +126,11 @@ func inspectTextIndex(ctx context.Context, cluster *backend.Cluster, schema *met
 			completeCount++
 		}
 	}
-	if completeCount < int(schema.ShardCount) {
-		description.State, description.Progress = textIndexBuilding, float64(completeCount)/float64(schema.ShardCount)
-		return description
-	}
 	ctx, cancel := context.WithTimeout(ctx, indexStatusTimeout)
 	defer cancel()
-	_ = cluster.SnapshotStore.MarkTextIndexReady(ctx, schema.Id, index.Id) // The next call asks the query nodes again.
+	if completeCount < int(schema.ShardCount) || cluster.SnapshotStore.MarkTextIndexReady(ctx, schema.Id, index.Id) != nil {
+		description.State, description.Progress = textIndexBuilding, float64(completeCount)/float64(schema.ShardCount)
+	}
 	return description
 }
 

@@ -50,22 +50,24 @@ func (r *reader) parseText(ctx context.Context, route *fanout.ReadRoute, text, o
 }
 
 // findReadyTextIndex refuses a text only after it has confirmed that the cached catalog is current.
-func (r *reader) findReadyTextIndex(ctx context.Context, route *fanout.ReadRoute) (_ *metapb.TextIndex, err error) {
+func (r *reader) findReadyTextIndex(ctx context.Context, route *fanout.ReadRoute) (*metapb.TextIndex, error) {
 	state, schema := r.Catalog.GetState(), route.Schema
-	if state.TextIndexes[schema.Id] == nil {
-		if state, err = r.Collections.SyncCatalog(ctx); err != nil {
-			return nil, err
-		} else if state.IsDropped(schema.Id) {
-			return nil, apierror.NewCollectionReplaced(schema.Name)
-		}
+	if index := state.TextIndexes[schema.Id]; index.GetIsReady() {
+		return index, checkTextIsSupported(state)
+	}
+	state, err := r.Collections.SyncCatalog(ctx)
+	if err != nil {
+		return nil, err
 	}
 	switch index := state.TextIndexes[schema.Id]; {
+	case state.IsDropped(schema.Id):
+		return nil, apierror.NewCollectionReplaced(schema.Name)
 	case index == nil:
 		return nil, apierror.New(codes.FailedPrecondition, "text: collection %q has no text index; create one with `veclog text-index create`", schema.Name)
-	case index.IsReady || inspectTextIndex(ctx, r.Cluster, schema, index).State == textIndexReady:
-		return index, checkTextIsSupported(state)
-	default:
+	case inspectTextIndex(ctx, r.Cluster, schema, index).Progress < 1:
 		return nil, apierror.New(codes.FailedPrecondition, "text: the text index of collection %q is being built; wait until its state is %q", schema.Name, textIndexReady)
+	default:
+		return index, checkTextIsSupported(state)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/pagecache"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -148,7 +149,7 @@ func (b *build) readRows(w *worker, table *termTable, gap Range, maxByteCount in
 	if view.Applied() < gap.End {
 		return gap.Start, 0, nil
 	}
-	previousRowCount := len(table.rowIDs)
+	previousRowCount, extractor := len(table.rowIDs), termquery.NewExtractor(b.column.key)
 	end = gap.End
 	readErr := view.GuardRead(func() (readErr error) {
 		var rows []replica.StoredRow
@@ -158,7 +159,8 @@ func (b *build) readRows(w *worker, table *termTable, gap Range, maxByteCount in
 			missingPages = run.Prefetch(missingPages[:0])
 			rows, readErr = run.AppendLiveRows(rows[:0])
 			for index := 0; index < len(rows) && end == gap.End && err == nil; index++ {
-				table.addRow(NewRowID(gap.ShardIndex, rows[index].GetPosition()), rows[index].GetKey(), rows[index].GetAttributes())
+				terms, ends := extractor.ExtractTerms(rows[index].GetKey(), rows[index].GetAttributes())
+				table.addRow(NewRowID(gap.ShardIndex, rows[index].GetPosition()), terms, ends)
 				if err = w.addWork(rowWork + len(table.getTermIDs(uint32(len(table.rowIDs)-1)))); table.getSize().getByteCount() >= maxByteCount {
 					end = rows[index].GetPosition()
 				}

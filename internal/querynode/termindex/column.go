@@ -3,10 +3,10 @@ package termindex
 import (
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
@@ -34,6 +34,8 @@ type column struct {
 	flushes, builds task
 	merges          [sizeClassCount]task
 	isBuilding      atomic.Bool
+	// extractors holds values of type *termquery.Extractor.
+	extractors sync.Pool
 
 	// columnLock guards the fields below. Its holder does no I/O.
 	columnLock
@@ -57,6 +59,7 @@ type failure struct {
 func newColumn(collection *Collection, key termquery.Column, useTime int64, segments []attachedSegment) *column {
 	c := &column{collection: collection, key: key, layout: newLayout(segments, len(collection.shards)), generations: make([]uint64, len(collection.shards))}
 	c.useTime.Store(useTime)
+	c.extractors.New = func() any { return new(termquery.NewExtractor(key)) }
 	c.flushes = task{collection: collection, run: c.flushMemtables}
 	c.builds = task{collection: collection, run: func() { c.runJobs(&c.builds, c.buildGaps) }}
 	for sizeClass := range c.merges {
@@ -87,13 +90,13 @@ func (c *column) runJobs(t *task, runJob func() (hasWorked bool, _ error)) {
 	}
 }
 
-func (c *column) addRowLocked(shardIndex uint32, position uint64, row record.Row) {
+func (c *column) addRowLocked(shardIndex uint32, position uint64, row rowTerms) {
 	if c.isClosed {
 		return
 	}
 	active := c.getActiveMemtableLocked()
-	if active.extendSpan(shardIndex, position-1, position); !row.Deleted {
-		active.addRow(NewRowID(shardIndex, position), row.Key, row.Attributes)
+	if active.extendSpan(shardIndex, position-1, position); row.ends != nil {
+		active.addRow(NewRowID(shardIndex, position), row.terms, row.ends)
 	}
 	c.accountMemtableLocked(active)
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -25,14 +26,20 @@ type columnLock struct {
 	lastDeferred atomic.Pointer[deferredRow]
 }
 
-// deferredRow is a copy of a row that was applied while the mutex was held.
+// rowTerms is a result of Extractor.ExtractTerms, or zero for a delete.
+type rowTerms struct {
+	terms []byte
+	ends  []uint32
+}
+
+// deferredRow has a copy of the terms of a row that was applied while the mutex was held.
 type deferredRow struct {
 	previous *deferredRow
 	// byteCount includes the earlier rows of the list.
 	byteCount  int
 	shardIndex uint32
 	position   uint64
-	row        record.Row
+	row        rowTerms
 }
 
 func (c *column) lock() {
@@ -53,10 +60,10 @@ func (c *column) lockUnlessBusy() (isLocked bool) {
 	return true
 }
 
-func (c *column) deferRow(shardIndex uint32, position uint64, row record.Row) {
-	added := &deferredRow{shardIndex: shardIndex, position: position, row: record.Row{Key: slices.Clone(row.Key), Attributes: slices.Clone(row.Attributes), Deleted: row.Deleted}}
+func (c *column) deferRow(shardIndex uint32, position uint64, row rowTerms) {
+	added := &deferredRow{shardIndex: shardIndex, position: position, row: rowTerms{append(make([]byte, 0, len(row.terms)+termKeySize), row.terms...), slices.Clone(row.ends)}}
 	for {
-		added.previous, added.byteCount = c.lastDeferred.Load(), len(row.Key)+len(row.Attributes)+deferredRowOverhead
+		added.previous, added.byteCount = c.lastDeferred.Load(), len(row.terms)+4*len(row.ends)+deferredRowOverhead
 		if added.previous != nil {
 			added.byteCount += added.previous.byteCount
 		}
@@ -81,15 +88,22 @@ func (c *column) addDeferredRowsLocked() {
 
 // addRecord adds the rows of committed above the position after.
 func (c *column) addRecord(shardIndex uint32, firstPosition, after uint64, committed record.Record) {
-	isLocked := false
-	for index, row := range committed.RowsWithoutVectors() {
+	extractor, isLocked := c.extractors.Get().(*termquery.Extractor), false
+	defer c.extractors.Put(extractor)
+	// The analysis of a text takes longer than the rest, so the shards do it in parallel.
+	unlocksEachRow := c.key.Kind == termquery.KindWords
+	for index, written := range committed.RowsWithoutVectors() {
 		position := firstPosition + uint64(index)
 		if position <= after {
 			continue
 		}
+		var row rowTerms
+		if !written.Deleted {
+			row.terms, row.ends = extractor.ExtractTerms(written.Key, written.Attributes)
+		}
 		if isLocked = isLocked || c.lockUnlessBusy(); !isLocked {
 			c.deferRow(shardIndex, position, row)
-		} else if c.addRowLocked(shardIndex, position, row); index%rowsPerLock == rowsPerLock-1 {
+		} else if c.addRowLocked(shardIndex, position, row); unlocksEachRow || index%rowsPerLock == rowsPerLock-1 {
 			c.unlock()
 			isLocked = false
 		}

@@ -112,13 +112,19 @@ func (r *Ranking) findWords(scratch *scratch) {
 	for sourceIndex := range r.sources {
 		source := &r.sources[sourceIndex]
 		for index, term := range terms {
+			var list wordList
 			if listIndex := sourceIndex*len(terms) + index; source.segment != nil {
-				source.terms[index].list = &r.fileLists[listIndex]
 				source.segment.FindWord(&r.fileLists[listIndex], term.Word, r.query.MeanLength, &scratch.Scratch)
+				list = &r.fileLists[listIndex]
 			} else {
-				list := &r.memtableLists[listIndex-len(r.fileLists)]
-				list.readLinks(r.query.MeanLength)
+				r.memtableLists[listIndex-len(r.fileLists)].readLinks(r.query.MeanLength)
+				list = &r.memtableLists[listIndex-len(r.fileLists)]
+			}
+			if list.GetCount() > 0 {
 				source.terms[index].list = list
+			} else if r.query.RequiresAllTerms {
+				clear(source.terms)
+				break
 			}
 		}
 		source.computeBounds(r.query)
@@ -212,11 +218,19 @@ func (r *Ranking) runStep(source *textSource, minScore float32) {
 	}
 	b.rows, b.frequencies, r.nextRow = term.list.AppendPostings(b.rows[:0], b.frequencies[:0], start, end, maxCost, postingsPerStep)
 	r.decodedCount += len(b.rows)
+	if r.query.RequiresAllTerms && minScore == 0 {
+		// No score can exclude a row yet, and most rows lack a term.
+		for _, later := range source.terms[1:len(r.query.Terms)] {
+			b.filterRows(later.list, true)
+		}
+		r.scoreBatch(source)
+		return
+	}
 	b.startScores(r.query, source)
 	b.addTerm(weight, &source.terms[r.termIndex+1], minBound, false)
 	b.addLaterTerms(r.query, source, r.termIndex+1, minBound)
 	for _, earlier := range source.terms[:r.termIndex] {
-		b.removeRowsOf(earlier.list)
+		b.filterRows(earlier.list, false)
 	}
 	r.appendBatch(source, minScore)
 }
@@ -282,7 +296,7 @@ func appendTableRows(rows []uint32, table *tableRows, ids []RowID) []uint32 {
 }
 
 func (r *Ranking) scoreBatch(source *textSource) {
-	if source.terms[0].weightSum > 0 {
+	if len(r.batch.rows) > 0 && source.terms[0].weightSum > 0 {
 		r.batch.startScores(r.query, source)
 		r.batch.addLaterTerms(r.query, source, 0, 0)
 		r.appendBatch(source, 0)

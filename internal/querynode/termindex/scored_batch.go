@@ -49,16 +49,18 @@ func (b *scoredBatch) addLaterTerms(query *textquery.Query, source *textSource, 
 	}
 }
 
-// removeRowsOf removes the rows that list has. list may be nil.
-func (b *scoredBatch) removeRowsOf(list wordList) {
+// filterRows keeps the rows that list has if keepsMembers is set, and otherwise the others. It does nothing for a nil list.
+// It precedes startScores or follows the last addTerm, so it need not keep the norms.
+func (b *scoredBatch) filterRows(list wordList, keepsMembers bool) {
 	if list == nil || len(b.rows) == 0 {
 		return
 	}
 	list.ReadFrequencies(b.rows, b.frequencies)
+	b.norms, b.scores = resizeKeeping(b.norms, len(b.rows)), resizeKeeping(b.scores, len(b.rows))
 	keptCount := 0
 	for index, frequency := range b.frequencies {
 		b.rows[keptCount], b.scores[keptCount] = b.rows[index], b.scores[index]
-		keptCount += int(convertBool(frequency == 0))
+		keptCount += int(convertBool((frequency != 0) == keepsMembers))
 	}
 	b.truncate(keptCount)
 }

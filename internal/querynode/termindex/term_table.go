@@ -62,7 +62,6 @@ type link struct {
 type termTable struct {
 	tableRows
 	wordCounters
-	extractor termquery.Extractor
 	// slots is a linear-probing table, at most half full.
 	slots []slot
 	// Unless isSearched is set, a term's earlier links are not kept.
@@ -73,7 +72,7 @@ type termTable struct {
 }
 
 func newTermTable(column termquery.Column, isSearched bool) *termTable {
-	t := &termTable{extractor: termquery.NewExtractor(column), slots: make([]slot, minSlotCount), isSearched: isSearched}
+	t := &termTable{slots: make([]slot, minSlotCount), isSearched: isSearched}
 	t.hasWords = column.Kind == termquery.KindWords
 	t.termIDEnds, t.termEnds, t.links = []uint32{0}, []uint32{0}, []link{{}}
 	return t
@@ -164,9 +163,9 @@ func (t *termTable) growSlots() {
 	}
 }
 
-// addRow first computes the keys of all terms, and loads their slots in a short loop, so that those cache misses overlap.
-func (t *termTable) addRow(id RowID, key, encodedAttributes []byte) {
-	terms, ends := t.extractor.ExtractTerms(key, encodedAttributes)
+// addRow takes a result of Extractor.ExtractTerms. It first computes the keys of all terms, and loads their slots in a short loop,
+// so that those cache misses overlap.
+func (t *termTable) addRow(id RowID, terms []byte, ends []uint32) {
 	t.rowKeys = t.rowKeys[:0]
 	for index := range len(ends) - 1 {
 		t.rowKeys = append(t.rowKeys, computeKey(terms[ends[index]:ends[index+1]]))

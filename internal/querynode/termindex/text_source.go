@@ -28,7 +28,7 @@ type textSource struct {
 
 // sourceTerm has the postings of a term, and bounds for the sum of that term and of all later ones.
 type sourceTerm struct {
-	// list is nil if the source lacks the word.
+	// list is nil if the source lacks the word, or another one that the query requires.
 	list                   wordList
 	maxScoreSum, weightSum float32
 	maxFrequency           uint8
@@ -39,18 +39,15 @@ func (t *sourceTerm) getMaxScore(norm float32) float32 {
 	return min(t.maxScoreSum, textquery.ScoreTerm(t.weightSum, t.maxFrequency, norm))
 }
 
-// computeBounds follows the assignment of the lists. It removes all of them if query can match no row of s.
+// computeBounds follows the assignment of the lists.
 func (s *textSource) computeBounds(query *textquery.Query) {
 	for index, term := range slices.Backward(query.Terms) {
-		list := s.terms[index].list
-		if s.terms[index] = s.terms[index+1]; list.GetCount() > 0 {
-			maxFrequency, minCost := list.GetBounds()
-			later := &s.terms[index+1]
-			s.terms[index] = sourceTerm{list, later.maxScoreSum + textquery.ScoreCost(term.Weight, minCost), later.weightSum + term.Weight, max(later.maxFrequency, maxFrequency)}
-		} else if s.terms[index].list = nil; query.RequiresAllTerms {
-			clear(s.terms)
-			return
+		sums := s.terms[index+1]
+		if sums.list = s.terms[index].list; sums.list != nil {
+			maxFrequency, minCost := sums.list.GetBounds()
+			sums = sourceTerm{sums.list, sums.maxScoreSum + textquery.ScoreCost(term.Weight, minCost), sums.weightSum + term.Weight, max(sums.maxFrequency, maxFrequency)}
 		}
+		s.terms[index] = sums
 	}
 }
 
