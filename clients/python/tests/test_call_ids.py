@@ -21,6 +21,7 @@ CALLS: dict[str, Callable[[veclog.Client], object]] = {
     "CreateSnapshot": lambda client: client.create_snapshot("photos"),
     "DeleteSnapshot": lambda client: client.delete_snapshot("photos", "daily"),
     "RestoreSnapshot": lambda client: client.restore_snapshot("photos", "daily"),
+    "SetTombstoneRetention": lambda client: client.set_tombstone_retention("photos", 60),
     "SetSnapshotSchedule": lambda client: client.set_snapshot_schedule("photos", None),
 }
 

@@ -3,86 +3,101 @@
 import itertools
 import random
 import runpy
-from typing import Any
-from unittest import mock
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY
+from conftest import REPOSITORY, TIMEOUT_SECONDS, Cluster
 
 import veclog
 
-backfill_collection = runpy.run_path(str(REPOSITORY / "clients/python/examples/reembed.py"))["backfill_collection"]
+Reembedding = runpy.run_path(str(REPOSITORY / "clients/python/examples/reembed.py"))["Reembedding"]
 
 
-def test_backfill_undoes_no_concurrent_write(client: veclog.Client, collection: str) -> None:
-    alias, target = f"a{collection}", f"b{collection}"
-    keys, revisions, generator = [f"photo-{index}" for index in range(1500)], itertools.count(1), random.Random(1)
-    client.insert(collection, keys, [[0, 0]] * len(keys), [{"revision": 0, "image": 0}] * len(keys))
-    old_id = client.set_alias(alias, collection).collection_id
-    client.create_collection(target, dimension=3, metric="l2", shard_count=3)
-
-    def write_both(key: str) -> None:
-        revision, operation = next(revisions), generator.choice(["insert", "update", "delete"])
-        for name, dimension in ((collection, 2), (target, 3)):
-            if operation == "insert":
-                client.insert(name, [key], [[revision] * dimension], [{"revision": revision, "image": revision}])
-            elif operation == "update":
-                client.update(name, [key], {"revision": revision, f"field{revision % 2}": revision})
-            else:
-                client.delete(name, [key])
-
-    def embed_rows(page_keys: list[str], attributes: list[veclog.Attributes]) -> list[list[float]]:
-        # These writes fall between the read of the rows and their insert.
-        for key in generator.choices(page_keys[:30], k=min(40, len(page_keys) // 2)):
-            write_both(key)
-        return [[float(str(values["image"]))] * 3 for values in attributes]
-
-    backfill_collection(client, collection, target, embed_rows)
-    client.set_alias(alias, target)
-
-    old, new = client.get(alias, keys, expected_id=old_id), client.get(alias, keys)
-    assert len(keys) - 100 < len(old) < len(keys)
-    assert (new.keys, new.attributes) == (old.keys, old.attributes)
-    assert new.vectors.shape[1] == 3 and new.vectors[:, 0].tolist() == old.vectors[:, 0].tolist()
-    client.delete_alias(alias)
-    client.drop_collection(target)
+@pytest.fixture
+def target(client: veclog.Client, collection: str) -> Iterator[str]:
+    name = f"b{collection}"
+    client.set_tombstone_retention(collection, 3600)
+    client.create_collection(name, dimension=3, metric="l2", shard_count=3, tombstone_retention_seconds=3600)
+    yield name
+    client.drop_collection(name)
 
 
-def test_repeated_backfill_removes_a_row_that_was_deleted_meanwhile(client: veclog.Client, collection: str) -> None:
-    target = f"b{collection}"
-    client.insert(collection, ["kept", "deleted"], [[0, 0]] * 2, [{"revision": 1}] * 2)
-    client.create_collection(target, dimension=3, metric="l2", shard_count=3)
-
-    def embed_rows(page_keys: list[str], _: list[veclog.Attributes]) -> list[list[float]]:
-        for name in (collection, target):
-            client.delete(name, ["deleted"])
-        return [[1.0] * 3] * len(page_keys)
-
-    with mock.patch.object(client, "get", side_effect=InterruptedError), pytest.raises(InterruptedError):
-        backfill_collection(client, collection, target, embed_rows)
-    assert client.get(target, ["deleted"]).keys == ["deleted"]
-    backfill_collection(client, collection, target, lambda keys, _: [[1.0] * 3] * len(keys))
-    assert client.get(target, ["kept", "deleted"]).keys == ["kept"]
-    client.drop_collection(target)
+def embed_rows(_: list[str], attributes: list[veclog.Attributes]) -> list[list[float]]:
+    return [[float(str(values["image"]))] * 3 for values in attributes]
 
 
-def test_backfill_removes_a_taken_down_row_whose_copy_was_updated(client: veclog.Client, collection: str) -> None:
-    target, revisions, get_rows = f"b{collection}", iter([2, 3]), client.get
-    client.insert(collection, ["deleted"], [[0, 0]], [{"revision": 1}])
-    client.create_collection(target, dimension=3, metric="l2", shard_count=3)
+def read_state(client: veclog.Client, collection: str) -> dict[str, object]:
+    state: dict[str, object] = {}
+    for page in client.change_pages(collection, consistency="strong"):
+        images = [vector[0] for vector in page.vectors.tolist()]
+        state |= zip(page.keys, zip(images, page.attributes, page.versions, strict=True), strict=True)
+        state |= zip(page.deleted_keys, page.deleted_versions, strict=True)
+    return state
 
-    def embed_rows(page_keys: list[str], _: list[veclog.Attributes]) -> list[list[float]]:
-        for name in (collection, target):
-            client.delete(name, page_keys)
-        return [[1.0] * 3]
 
-    def update_and_get(name: str, keys: list[str], **options: Any) -> veclog.GetResult:
-        if name == collection and (revision := next(revisions, None)):
-            for updated_name in (collection, target):
-                client.update(updated_name, ["deleted"], {"revision": revision})
-        return get_rows(name, keys, **options)
+def test_target_follows_writes_that_go_only_to_the_source(
+    cluster: Cluster, client: veclog.Client, collection: str, target: str, tmp_path: Path
+) -> None:
+    keys, generator = [f"photo-{index}" for index in range(3000)], random.Random(1)
+    client.insert(collection, keys, [[0, 0]] * len(keys), [{"image": 0}] * len(keys))
+    # The parts pass this barrier only if they embed concurrently.
+    barrier, call_numbers = threading.Barrier(4, timeout=TIMEOUT_SECONDS), itertools.count()
 
-    with mock.patch.object(client, "get", side_effect=update_and_get):
-        backfill_collection(client, collection, target, embed_rows)
-    assert client.get(target, ["deleted"]).keys == []
-    client.drop_collection(target)
+    def embed_in_parallel(page_keys: list[str], attributes: list[veclog.Attributes]) -> list[list[float]]:
+        if next(call_numbers) < barrier.parties:
+            barrier.wait()
+        return embed_rows(page_keys, attributes)
+
+    job = Reembedding(client, collection, target, embed_in_parallel, tmp_path)
+    with ThreadPoolExecutor() as executor:
+        running = executor.submit(job.follow_source)
+        try:
+            for number in range(1, 300):
+                key, versions = generator.choice(keys[:20]), generator.choice([None, [number]])
+                operation = generator.choice(["insert", "update", "delete"])
+                if operation == "insert":
+                    client.insert(collection, [key], [[number] * 2], [{"image": number}], versions=versions)
+                elif operation == "update":
+                    client.update(collection, [key], {"title": number}, versions=versions)
+                else:
+                    client.delete(collection, [key], versions=versions)
+            assert cluster.run_command("collection", "demote", collection).returncode == 0
+        finally:
+            job.request_finish()
+        running.result()
+    assert read_state(client, target) == read_state(client, collection)
+
+
+def test_second_run_resumes_and_undoes_a_late_write_of_the_first(
+    client: veclog.Client, collection: str, target: str, tmp_path: Path
+) -> None:
+    keys = [f"photo-{index}" for index in range(3500)]
+    client.insert(collection, keys, [[0, 0]] * len(keys), [{"image": 0}] * len(keys))
+    pages: list[list[str]] = []
+
+    def embed_until_third_page(page_keys: list[str], attributes: list[veclog.Attributes]) -> list[list[float]]:
+        pages.append(page_keys)
+        if len(pages) == 3:
+            raise InterruptedError
+        return embed_rows(page_keys, attributes)
+
+    with pytest.raises(InterruptedError):
+        Reembedding(client, collection, target, embed_until_third_page, tmp_path, part_count=1).follow_source()
+    copied_keys, late_key = {*pages[0], *pages[1]}, pages[2][0]
+    client.delete(collection, [late_key, pages[0][0]])
+
+    def send_late_write(_: int, remaining_count: int) -> None:
+        if remaining_count == 0:
+            client.insert(target, [late_key], [[0, 0, 0]], [{"image": 0}])
+
+    job = Reembedding(client, collection, target, embed_until_third_page, tmp_path, 1, send_late_write)
+    job.request_finish()
+    job.follow_source()
+    assert read_state(client, target) == read_state(client, collection)
+    assert copied_keys.isdisjoint(itertools.chain(*pages[3:]))
+
+    with pytest.raises(ValueError, match="belongs to the target with ID"):
+        Reembedding(client, collection, collection, embed_rows, tmp_path, part_count=1).follow_source()

@@ -1,10 +1,12 @@
 """Python client of the veclog vector store."""
 
 from ._async_client import AsyncClient
+from ._changes import ChangeOptions, ChangePage
 from ._client import Client
 from ._errors import (
     AccessDeniedError,
     ConflictError,
+    CursorExpiredError,
     InvalidArgumentError,
     NotFoundError,
     OverloadedError,
@@ -44,11 +46,14 @@ __all__ = [
     "AsyncClient",
     "AttributeValue",
     "Attributes",
+    "ChangeOptions",
+    "ChangePage",
     "Client",
     "Collection",
     "ConflictError",
     "Consistency",
     "CountResult",
+    "CursorExpiredError",
     "FacetValue",
     "GetResult",
     "Hit",

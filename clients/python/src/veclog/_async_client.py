@@ -5,7 +5,7 @@ import functools
 import os
 import time
 import uuid
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
 from typing import Self, SupportsIndex, TypeVar, Unpack, cast
@@ -17,6 +17,7 @@ from numpy.typing import ArrayLike
 from . import _conversion as conversion
 from . import veclog_pb2 as api
 from ._attributes import decode_attributes
+from ._changes import ChangeOptions, ChangePage, build_changes_request, decode_changes
 from ._count import decode_count_result
 from ._errors import InvalidArgumentError, NotFoundError, VeclogError, convert_encoding_errors
 from ._integers import IntegerDeclarations, convert_integers
@@ -52,7 +53,13 @@ from ._vectors import encode_packed_vectors, extract_vectors
 from ._writer import Writer
 
 ReadResponse = TypeVar(
-    "ReadResponse", api.SearchResponse, api.BatchSearchResponse, api.GetResponse, api.ScanResponse, api.CountResponse
+    "ReadResponse",
+    api.SearchResponse,
+    api.BatchSearchResponse,
+    api.GetResponse,
+    api.ScanResponse,
+    api.CountResponse,
+    api.ChangesResponse,
 )
 RowResult = TypeVar("RowResult", bound=SearchResult | GetResult)
 
@@ -133,12 +140,14 @@ class AsyncClient:
         shard_count: int | None = None,
         seal_interval_seconds: float | None = None,
         attribute_types: Mapping[str, str] | None = None,
+        tombstone_retention_seconds: float = 0,
     ) -> Collection:
         """Create a collection and return once it is usable. Repeating an identical call succeeds.
 
         Rows and queries are rounded to vector_type. attribute_types declares every attribute, such as "licence" or
         "camera.make", as "string", "number", "integer", "boolean", "timestamp", "object", or "list<T>" of one of those.
-        Any other attribute or type is then invalid.
+        Any other attribute or type is then invalid. Versions and changes require tombstone_retention_seconds, the time
+        for which the key and version of a delete are kept.
         """
         request = api.CreateCollectionRequest(name=name, dimension=dimension, metric=metric, shard_count=shard_count)
         request.attribute_types.update(attribute_types or {})
@@ -147,7 +156,17 @@ class AsyncClient:
             request.vector_type = vector_type
         if seal_interval_seconds is not None:
             request.seal_interval.FromTimedelta(timedelta(seconds=seal_interval_seconds))
+        if tombstone_retention_seconds:
+            request.tombstone_retention.FromTimedelta(timedelta(seconds=tombstone_retention_seconds))
         return self._writer.record_schema(await self._change_catalog("CreateCollection", request, api.Collection))
+
+    async def set_tombstone_retention(self, collection: str, retention_seconds: float) -> Collection:
+        """Set for how long the key and version of a delete are kept, also for earlier deletes. 0 keeps none."""
+        request = api.SetTombstoneRetentionRequest(collection=collection)
+        request.retention.FromTimedelta(timedelta(seconds=retention_seconds))
+        return conversion.decode_collection(
+            await self._change_catalog("SetTombstoneRetention", request, api.Collection)
+        )
 
     async def list_collections(self) -> list[Collection]:
         """Return all collections in name order."""
@@ -521,6 +540,31 @@ class AsyncClient:
             request.cursor = pages[-1].next_cursor
         return await self._scheduler.run_conversion(lambda: concatenate_pages(pages), is_large=len(pages) > 1)
 
+    async def changes(self, collection: str, cursor: str = "", **options: Unpack[ChangeOptions]) -> ChangePage:
+        """Return the page of the change feed after cursor, the next_cursor of the previous page. See ChangeOptions.
+
+        An empty cursor starts with the current rows and the retained deletes. Applying all pages in order gives the
+        collection. After a CursorExpiredError, start again, and remove the keys that are not returned.
+        """
+        request = build_changes_request(collection, cursor, options)
+        positions, wait_seconds = options.get("positions", ()), options.get("wait_seconds", 0)
+        response = await self._run_read("Changes", request, api.ChangesResponse, positions, wait_seconds)
+        row_count = len(response.changes)
+        return (
+            await self._decode_results(collection, response.position, row_count, lambda: [decode_changes(response)])
+        )[0]
+
+    async def change_pages(
+        self, collection: str, cursor: str = "", **options: Unpack[ChangeOptions]
+    ) -> AsyncIterator[ChangePage]:
+        """Yield the pages of changes from cursor on, until one is caught up. With wait_seconds, it never ends."""
+        options["positions"] = conversion.convert_strings("positions", options.get("positions", ()))
+        while True:
+            yield (page := await self.changes(collection, cursor, **options))
+            if page.is_caught_up and not options.get("wait_seconds"):
+                return
+            cursor = page.next_cursor
+
     async def count(
         self,
         collection: str,
@@ -633,11 +677,17 @@ class AsyncClient:
     async def _run_read(
         self,
         method: str,
-        request: api.SearchRequest | api.BatchSearchRequest | api.GetRequest | api.ScanRequest | api.CountRequest,
+        request: api.SearchRequest
+        | api.BatchSearchRequest
+        | api.GetRequest
+        | api.ScanRequest
+        | api.CountRequest
+        | api.ChangesRequest,
         response_class: type[ReadResponse],
         positions: Iterable[str],
+        wait_seconds: float = 0,
     ) -> ReadResponse:
-        name, deadline = request.collection, self._start_call()
+        name, deadline = request.collection, self._start_call() + wait_seconds
         explicit_positions: list[str] = list(filter(None, conversion.convert_strings("positions", positions)))
         while True:
             session_positions: dict[int, str] = self._session.get_positions(name)

@@ -2,10 +2,11 @@
 
 import functools
 import os
-from collections.abc import Callable, Coroutine, Sequence
-from typing import Any, Concatenate, ParamSpec, Self
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from typing import Any, Concatenate, ParamSpec, Self, Unpack
 
 from ._async_client import AsyncClient
+from ._changes import ChangeOptions, ChangePage
 from ._scheduler import BlockingScheduler, Result, run_coroutine
 
 Parameters = ParamSpec("Parameters")
@@ -57,10 +58,21 @@ class Client:
     def __exit__(self, _class: object, exception: BaseException | None, _traceback: object) -> None:
         run_coroutine(self._calls.__aexit__(_class, exception, _traceback))
 
+    def change_pages(self, collection: str, cursor: str = "", **options: Unpack[ChangeOptions]) -> Iterator[ChangePage]:
+        """Yield the pages of changes from cursor on, until one is caught up. With wait_seconds, it never ends."""
+        pages = self._calls.change_pages(collection, cursor, **options)
+
+        async def read_next_page() -> ChangePage | None:
+            return await anext(pages, None)
+
+        while (page := run_coroutine(read_next_page())) is not None:
+            yield page
+
     close = _make_blocking(AsyncClient.close)
     create_collection = _make_blocking(AsyncClient.create_collection)
     list_collections = _make_blocking(AsyncClient.list_collections)
     describe_collection = _make_blocking(AsyncClient.describe_collection)
+    set_tombstone_retention = _make_blocking(AsyncClient.set_tombstone_retention)
     drop_collection = _make_blocking(AsyncClient.drop_collection)
     undrop_collection = _make_blocking(AsyncClient.undrop_collection)
     create_snapshot = _make_blocking(AsyncClient.create_snapshot)
@@ -83,5 +95,6 @@ class Client:
     batch_search = _make_blocking(AsyncClient.batch_search)
     get = _make_blocking(AsyncClient.get)
     scan = _make_blocking(AsyncClient.scan)
+    changes = _make_blocking(AsyncClient.changes)
     count = _make_blocking(AsyncClient.count)
     list_shards = _make_blocking(AsyncClient.list_shards)

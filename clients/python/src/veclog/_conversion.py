@@ -151,6 +151,7 @@ def decode_collection(message: api.Collection) -> Collection:
         id=message.id,
         vector_type=cast(VectorType, message.vector_type or "float32"),
         attribute_types=dict(sorted(message.attribute_types.items())),
+        tombstone_retention_seconds=message.tombstone_retention.ToTimedelta().total_seconds(),
     )
 
 

@@ -58,6 +58,10 @@ class ConflictError(VeclogError):
     """A collection of this name exists with another schema."""
 
 
+class CursorExpiredError(VeclogError):
+    """A cursor of changes may have missed a delete, or belongs to another collection. Start again without one."""
+
+
 class AccessDeniedError(VeclogError):
     """The API key is missing or unknown, or does not permit the call."""
 
@@ -82,6 +86,7 @@ _CLASSES_BY_CODE: dict[grpc.StatusCode, type[VeclogError]] = {
     grpc.StatusCode.INVALID_ARGUMENT: InvalidArgumentError,
     grpc.StatusCode.NOT_FOUND: NotFoundError,
     grpc.StatusCode.ALREADY_EXISTS: ConflictError,
+    grpc.StatusCode.OUT_OF_RANGE: CursorExpiredError,
     grpc.StatusCode.UNAUTHENTICATED: AccessDeniedError,
     grpc.StatusCode.PERMISSION_DENIED: AccessDeniedError,
     grpc.StatusCode.RESOURCE_EXHAUSTED: OverloadedError,

@@ -9,7 +9,7 @@ import numpy as np
 
 from . import veclog_pb2 as api
 from ._token import decode_token, encode_token
-from ._types import GetResult
+from ._types import Attributes, GetResult
 from ._vectors import extract_vectors
 
 if TYPE_CHECKING:
@@ -104,12 +104,18 @@ def _parse_integer(text: str) -> float:
     return float(text) if len(text) < 16 or abs(int(text)) <= 2**53 else int(text)
 
 
+def parse_attributes_json(text: bytes) -> list[Attributes]:
+    """Decode the attributes_json of a response."""
+    # The hook is Python code, in which the parser can release the interpreter lock.
+    rows: list[Attributes] = json.loads(text, parse_int=_parse_integer, object_hook=lambda value: value)
+    return rows
+
+
 def decode_page(response: api.ScanResponse, include_vector: bool) -> ScanResult:
     """Decode one page, and clear its rows."""
     rows = response.rows[:]
     keys = [row.key for row in rows]
-    # The hook is Python code, in which the parser can release the interpreter lock.
-    attributes = json.loads(response.attributes_json, parse_int=_parse_integer, object_hook=lambda value: value)
+    attributes = parse_attributes_json(response.attributes_json)
     vectors = extract_vectors(rows) if include_vector else np.empty((len(rows), 0), np.float32)
     versions = [row.version or None for row in rows]
     return ScanResult(keys, vectors, attributes, response.position, response.next_cursor, versions=versions)

@@ -31,6 +31,8 @@ class Collection:
     vector_type: VectorType = "float32"
     # Empty if the collection accepts any attributes.
     attribute_types: Mapping[str, str] = field(default_factory=dict, hash=False)
+    # For how long the key and version of a delete are kept, or 0.
+    tombstone_retention_seconds: float = 0
 
 
 @dataclass(frozen=True)

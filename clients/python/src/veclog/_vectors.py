@@ -65,14 +65,24 @@ def _round_to_16_bits(vectors: NDArray[np.generic], vector_type: VectorType) -> 
     return bits if max_magnitudes.min() > 0 and max_magnitudes.max() < _INFINITY_BITS[vector_type] else None
 
 
+def decode_stored_vectors(stored: bytes, row_count: int, vector_type: str) -> NDArray[np.float32]:
+    """Return row_count vectors, which is above 0, from the encoding of InsertRequest.packed_vectors."""
+    if vector_type == "int8":
+        codes, scale_size = np.frombuffer(stored, np.int8).reshape(row_count, -1), WIRE_FLOAT.itemsize
+        scales: NDArray[np.float32] = codes[:, :scale_size].copy().view(WIRE_FLOAT)
+        return np.multiply(codes[:, scale_size:], scales, dtype=np.float32)
+    if vector_type == "bfloat16":
+        return (np.frombuffer(stored, "<u2").astype(np.uint32) << 16).view(np.float32).reshape(row_count, -1)
+    values = np.frombuffer(stored, "<f2" if vector_type == "float16" else WIRE_FLOAT)
+    return values.astype(np.float32).reshape(row_count, -1)
+
+
 def extract_vectors(rows: Sequence[api.Row] | Sequence[api.Hit]) -> NDArray[np.float32]:
     """Return the vectors as a matrix. It may clear the other fields of rows."""
     if rows and rows[0].float16_vector:
-        halves = np.frombuffer(b"".join(row.float16_vector for row in rows), "<f2")
-        return halves.astype(np.float32).reshape(len(rows), -1)
+        return decode_stored_vectors(b"".join(row.float16_vector for row in rows), len(rows), "float16")
     if rows and rows[0].bfloat16_vector:
-        bits = np.frombuffer(b"".join(row.bfloat16_vector for row in rows), "<u2")
-        return (bits.astype(np.uint32) << 16).view(np.float32).reshape(len(rows), -1)
+        return decode_stored_vectors(b"".join(row.bfloat16_vector for row in rows), len(rows), "bfloat16")
     dimension = len(rows[0].vector) if rows else 0
     other_names: list[typing.Any] = (
         [field.name for field in rows[0].DESCRIPTOR.fields if field.name != "vector"] if rows else []
