@@ -24,33 +24,23 @@ type candidateHandoff struct {
 // heldHits has the retained views of a response's coverage, and the hits that were found in them.
 type heldHits struct {
 	views []*replica.View
-	hits  []heldHit
-}
-
-type heldHit struct {
-	viewIndex int
-	position  uint64
-	distance  float32
+	hits  []replica.Hit
 }
 
 func newCandidateHandoff() *candidateHandoff {
 	return &candidateHandoff{results: map[*querypb.SearchResponse]heldHits{}}
 }
 
-// holdHits returns a response without hits. It must be called inside the guard of views.
-func (h *candidateHandoff) holdHits(coverage *querypb.Coverage, hits []replica.Hit, views []*replica.View) (*querypb.SearchResponse, error) {
-	// The position of a hit is among its fields.
-	if err := new(replica.RowVerifier).VerifyHits(hits); err != nil {
-		return nil, convertCorruption(err)
-	}
-	held, viewIndexes := heldHits{make([]*replica.View, len(views)), make([]heldHit, len(hits))}, make(map[*replica.View]int, len(views))
+// holdHits returns a response without hits.
+func (h *candidateHandoff) holdHits(coverage *querypb.Coverage, hits []replica.Hit, views []*replica.View) *querypb.SearchResponse {
+	held, viewIndexes := heldHits{make([]*replica.View, len(views)), make([]replica.Hit, len(hits))}, make(map[*replica.View]int, len(views))
 	// The caller may reuse the memory of its views.
 	copies := make([]replica.View, len(views))
 	for index, view := range views {
 		copies[index], held.views[index], viewIndexes[view] = *view, &copies[index], index
 	}
 	for index, hit := range hits {
-		held.hits[index] = heldHit{viewIndexes[hit.GetView()], hit.GetPosition(), hit.Distance}
+		held.hits[index] = replica.Hit{StoredRow: hit.MoveToView(held.views[viewIndexes[hit.GetView()]]), Distance: hit.Distance}
 	}
 	response := &querypb.SearchResponse{Coverage: coverage}
 	h.mutex.Lock()
@@ -61,7 +51,7 @@ func (h *candidateHandoff) holdHits(coverage *querypb.Coverage, hits []replica.H
 		}
 		h.results[response] = held
 	}
-	return response, nil
+	return response
 }
 
 // getHits returns what holdHits has held for response. It is valid until releaseViews.

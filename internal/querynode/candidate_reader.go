@@ -28,8 +28,9 @@ type candidateBatch struct {
 	// isSelected is set for rows that the index has selected, whose fields are not verified. The others are uncovered and verified.
 	isSelected bool
 	verifier   fieldVerifier
+	// selected has the IDs of rows among others if isSelected is set. With termLookup.omitsSelectedRows it has only live rows, and rows is empty.
+	selected []termindex.RowID
 
-	selected     []termindex.RowID
 	missingPages [][]byte
 }
 
@@ -99,7 +100,10 @@ func (r *candidateReader) readBatch(ctx context.Context, batch *candidateBatch) 
 	clear(batch.rows)
 	runs, isDone := r.takeWork(batch)
 	batch.isSelected, batch.verifier = len(runs) == 0, newFieldVerifier(batch.core, len(runs) > 0)
-	if batch.isSelected {
+	if batch.isSelected && r.lookup.omitsSelectedRows {
+		batch.rows, batch.selected = batch.rows[:0], r.lookup.removeDeadRows(batch.selected)
+		return isDone, r.visit(batch)
+	} else if batch.isSelected {
 		batch.rows = r.lookup.appendLiveRows(batch.rows[:0], batch.selected)
 		return isDone, r.visit(batch)
 	}
@@ -148,4 +152,25 @@ func (b *candidateBatch) selectMatches(ctx context.Context, filter *rowFilter, r
 	}
 	// A filter rejects every row once ctx has ended.
 	return matches, cmp.Or(filter.getError(), ctx.Err())
+}
+
+// findMatches returns the rows of the batch that pass filter, in their order. isDecided is termLookup.decidesFilter.
+func (b *candidateBatch) findMatches(ctx context.Context, filter *rowFilter, isDecided bool) ([]replica.StoredRow, error) {
+	if b.isSelected && isDecided {
+		return b.rows, nil
+	}
+	return b.selectMatches(ctx, filter, b.rows)
+}
+
+// prepareRows yields the core, and then verifies the fields of up to replica.PrefetchRowCount rows of the batch for immediate use.
+func (b *candidateBatch) prepareRows(rows []replica.StoredRow) error {
+	if b.core.Yield(); b.isSelected {
+		return new(replica.RowVerifier).VerifyRowFields(rows)
+	}
+	for _, row := range rows {
+		if err := b.verifier.verifyFields(row); err != nil {
+			return err
+		}
+	}
+	return nil
 }

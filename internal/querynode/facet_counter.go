@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -17,8 +18,8 @@ import (
 )
 
 const (
-	// Reading the attributes of up to maxStoredReadCount matches takes about a millisecond, which does not repay a column of the term index.
-	maxStoredReadCount = 2048
+	// Verifying and reading the attributes of up to maxStoredReadCount matches takes under a millisecond, which does not repay a column of the term index.
+	maxStoredReadCount = 128
 	// Each worker of a count has its own tables, which are merged at the end. A further one pays off for facetRowsPerWorker rows.
 	facetRowsPerWorker = 1 << 18
 )
@@ -29,17 +30,17 @@ type facetCounter struct {
 	// chargedSize is the part of memoryBudget.facetBytes that belongs to this counter.
 	chargedSize int
 	rowIDs      []termindex.RowID
-	storedRows  []replica.StoredRow
-	// storedIndexes[i] is the index of storedRows[i] in its batch.
-	storedIndexes []int
+	// isAnySkipped[i] is set if i is among the skippedIndexes of any facet.
+	isAnySkipped []bool
 }
 
 type countedFacet struct {
 	path  []string
 	table facet.Table
-	// column is nil if all rows are counted from their attributes. isSkipped is that of its latest CountRows.
-	column    *termindex.ValueCounter
-	isSkipped []bool
+	// column is nil if all rows are counted from their attributes.
+	column *termindex.ValueCounter
+	// skippedIndexes are those of the matches of the current batch that column has not counted. They ascend.
+	skippedIndexes []int
 }
 
 // facetCount holds the counters of one read.
@@ -85,27 +86,42 @@ func (c *facetCount) release() {
 	}
 }
 
-// addMatches counts matches, which are rows of batch in their order. At most len(c.counters) calls may run at a time.
-func (c *facetCount) addMatches(batch *candidateBatch, matches []replica.StoredRow) error {
+// addMatches counts matches of batch, in their order. The caller has either their IDs or their rows. It does nothing on a nil count.
+// At most len(c.counters) calls may run at a time.
+func (c *facetCount) addMatches(batch *candidateBatch, rowIDs []termindex.RowID, rows []replica.StoredRow) error {
+	matchCount := max(len(rowIDs), len(rows))
+	if c == nil || matchCount == 0 {
+		return nil
+	}
 	counter := <-c.idle
 	defer func() { c.idle <- counter }()
 	usesColumns := batch.isSelected && counter.facets[0].column != nil
-	if usesColumns {
-		counter.rowIDs = c.lookup.appendRowIDs(counter.rowIDs[:0], matches, batch.selected)
+	if usesColumns && rows != nil {
+		counter.rowIDs = c.lookup.appendRowIDs(counter.rowIDs[:0], rows, batch.selected)
+		rowIDs = counter.rowIDs
 	}
+	counter.isAnySkipped = slices.Grow(counter.isAnySkipped[:0], matchCount)[:matchCount]
+	clear(counter.isAnySkipped)
+	hasSkippedRows := false
 	for index := range counter.facets {
 		f := &counter.facets[index]
-		if f.isSkipped = slices.Grow(f.isSkipped[:0], len(matches))[:len(matches)]; usesColumns {
-			f.column.CountRows(counter.rowIDs, f.isSkipped)
+		f.skippedIndexes = f.skippedIndexes[:0]
+		if usesColumns {
+			f.skippedIndexes = f.column.CountRows(rowIDs, f.skippedIndexes)
 			batch.core.Yield()
 		} else {
-			for rowIndex := range f.isSkipped {
-				f.isSkipped[rowIndex] = true
+			for rowIndex := range matchCount {
+				f.skippedIndexes = append(f.skippedIndexes, rowIndex)
 			}
 		}
+		for _, rowIndex := range f.skippedIndexes {
+			counter.isAnySkipped[rowIndex], hasSkippedRows = true, true
+		}
 	}
-	if err := counter.countSkippedRows(batch, matches); err != nil {
-		return err
+	if hasSkippedRows {
+		if err := counter.countSkippedRows(batch, c.lookup, rowIDs, rows); err != nil {
+			return err
+		}
 	}
 	return c.chargeMemory(counter)
 }
@@ -124,34 +140,39 @@ func (l *termLookup) appendRowIDs(rowIDs []termindex.RowID, rows []replica.Store
 	return rowIDs
 }
 
-// countSkippedRows reads the attributes of each of matches that a facet has skipped.
-func (c *facetCounter) countSkippedRows(batch *candidateBatch, matches []replica.StoredRow) error {
-	c.storedIndexes = c.storedIndexes[:0]
-	for index := range c.facets {
-		if isSkipped := c.facets[index].isSkipped; slices.Contains(isSkipped, true) {
-			for rowIndex := range isSkipped {
-				if isSkipped[rowIndex] {
-					c.storedIndexes = append(c.storedIndexes, rowIndex)
-				}
+// countSkippedRows reads the attributes of each match that a facet has skipped. rows may be nil if rowIDs is not.
+func (c *facetCounter) countSkippedRows(batch *candidateBatch, lookup *termLookup, rowIDs []termindex.RowID, rows []replica.StoredRow) error {
+	var indexes [replica.PrefetchRowCount]int
+	var groupIDs [len(indexes)]termindex.RowID
+	var groupRows [len(indexes)]replica.StoredRow
+	// cursors[i] is the first of the skippedIndexes of facet i that has not been counted.
+	cursors := make([]int, len(c.facets))
+	for rowIndex := 0; rowIndex < len(c.isAnySkipped); {
+		count := 0
+		for ; rowIndex < len(c.isAnySkipped) && count < len(indexes); rowIndex++ {
+			if !c.isAnySkipped[rowIndex] {
+				continue
+			} else if indexes[count] = rowIndex; rows != nil {
+				groupRows[count] = rows[rowIndex]
+			} else {
+				groupIDs[count] = rowIDs[rowIndex]
 			}
+			count++
 		}
-	}
-	slices.Sort(c.storedIndexes)
-	for rowIndexes := range slices.Chunk(slices.Compact(c.storedIndexes), replica.PrefetchRowCount) {
-		c.storedRows = c.storedRows[:0]
-		for _, rowIndex := range rowIndexes {
-			c.storedRows = append(c.storedRows, matches[rowIndex])
+		if rows == nil && len(lookup.appendLiveRows(groupRows[:0], groupIDs[:count])) < count {
+			return fmt.Errorf("%w: a live row is no longer stored", replica.ErrCorrupt)
 		}
-		if err := batch.prepareRows(c.storedRows); err != nil {
+		if err := batch.prepareRows(groupRows[:count]); err != nil {
 			return err
 		}
-		for index := range c.facets {
-			f := &c.facets[index]
-			for _, rowIndex := range rowIndexes {
-				if !f.isSkipped[rowIndex] {
-					continue
-				} else if value, exists := attributes.Lookup(matches[rowIndex].GetAttributes(), f.path...); exists {
-					f.table.AddRow(value)
+		for facetIndex := range c.facets {
+			f, cursor := &c.facets[facetIndex], &cursors[facetIndex]
+			for index, row := range groupRows[:count] {
+				if *cursor < len(f.skippedIndexes) && f.skippedIndexes[*cursor] == indexes[index] {
+					if value, exists := attributes.Lookup(row.GetAttributes(), f.path...); exists {
+						f.table.AddRow(value)
+					}
+					*cursor++
 				}
 			}
 		}
@@ -197,7 +218,7 @@ func (c *facetCount) summarizeFacets(ctx context.Context, job *scheduler.Job, re
 				}
 			}
 			if counter != c.counters[0] {
-				total.AddTable(&f.table)
+				total.AddValues(f.table.ListValues())
 			}
 			if err := c.chargeMemory(counter); err != nil || ctx.Err() != nil {
 				return nil, err

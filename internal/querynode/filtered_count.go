@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
@@ -45,13 +44,17 @@ func (n *queryNode) countMatches(ctx context.Context, indexes *collectionIndexSe
 	job := n.cores.StartJob(ctx, getReadClass(shards, kind, filter))
 	defer job.Finish()
 	var total atomic.Uint64
-	isDecided := read.decidesFilter(filter)
+	read.omitsSelectedRows = read.decidesFilter(filter)
 	err = read.readCandidates(ctx, job, workerCount, func(batch *candidateBatch) error {
-		matches, err := batch.findMatches(ctx, filter, isDecided)
-		if total.Add(uint64(len(matches))); err != nil || facets == nil {
+		if batch.isSelected && read.omitsSelectedRows {
+			total.Add(uint64(len(batch.selected)))
+			return facets.addMatches(batch, batch.selected, nil)
+		}
+		matches, err := batch.selectMatches(ctx, filter, batch.rows)
+		if total.Add(uint64(len(matches))); err != nil {
 			return err
 		}
-		return facets.addMatches(batch, matches)
+		return facets.addMatches(batch, nil, matches)
 	})
 	response := &querypb.CountResponse{Coverage: read.coverage, RowCount: total.Load()}
 	if err == nil && facets != nil {
@@ -61,27 +64,6 @@ func (n *queryNode) countMatches(ctx context.Context, indexes *collectionIndexSe
 		return nil, err
 	}
 	return response, nil
-}
-
-// findMatches returns the rows of the batch that pass filter, in their order. isDecided is termLookup.decidesFilter.
-func (b *candidateBatch) findMatches(ctx context.Context, filter *rowFilter, isDecided bool) ([]replica.StoredRow, error) {
-	if b.isSelected && isDecided {
-		return b.rows, nil
-	}
-	return b.selectMatches(ctx, filter, b.rows)
-}
-
-// prepareRows yields the core, and then verifies the fields of up to replica.PrefetchRowCount rows of the batch for immediate use.
-func (b *candidateBatch) prepareRows(rows []replica.StoredRow) error {
-	if b.core.Yield(); b.isSelected {
-		return new(replica.RowVerifier).VerifyRowFields(rows)
-	}
-	for _, row := range rows {
-		if err := b.verifier.verifyFields(row); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // checkResult returns the status of a read of the candidates of filter that has ended with err, or nil if its result is valid.

@@ -11,8 +11,9 @@ import (
 const (
 	// The first range is expected to hold rangeMargin times the rows of the page, and each further one rangeGrowth times the previous one's.
 	rangeMargin, rangeGrowth = 1.25, 4
-	// A step of a page reads its candidates without dividing them further if they are at most maxStoredReadCount, plus this many for each row.
-	candidatesPerPageRow = 8
+	// Rows with one value are read together unless they exceed maxTieCount, plus tiesPerPageRow for each row of the page.
+	// Only then does the order need the column of the keys, which is large.
+	maxTieCount, tiesPerPageRow = 2048, 8
 )
 
 // errRangesTooCostly means that the term index lacks a column, or that it leaves too many rows to the filter.
@@ -36,7 +37,7 @@ type rangeReader struct {
 // readRanges returns false if it has abandoned the page, because that needs a read of all candidates of lookup.
 func (s *orderedScan) readRanges(ctx context.Context, job *scheduler.Job, lookup *termLookup) (isComplete bool, err error) {
 	r := rangeReader{s, job, lookup, minFullPassRowCount + rejectionsPerHit*int64(s.first.Count)}
-	if r.isSmall(lookup) {
+	if lookup.estimateCandidateCount() <= int64(maxStoredReadCount+2*s.first.Count) {
 		err = r.readRange(ctx, lookup, nil)
 	} else {
 		err = r.readAllValues(ctx)
@@ -47,8 +48,8 @@ func (s *orderedScan) readRanges(ctx context.Context, job *scheduler.Job, lookup
 	return err == nil, err
 }
 
-func (r *rangeReader) isSmall(lookup *termLookup) bool {
-	return lookup.estimateCandidateCount() <= int64(maxStoredReadCount+candidatesPerPageRow*r.first.Count)
+func (r *rangeReader) hasFewTies(lookup *termLookup) bool {
+	return lookup.estimateCandidateCount() <= int64(maxTieCount+tiesPerPageRow*r.first.Count)
 }
 
 // getFirstRowCount returns how many rows of a column the first range needs, if the candidates of lookup do not depend on the column.
@@ -88,7 +89,7 @@ func (r *rangeReader) readAllValues(ctx context.Context) error {
 func (r *rangeReader) readValuesThrough(ctx context.Context, earlier termquery.ValueRange, bound string) error {
 	last := termquery.NewSingleValueRange(bound)
 	selector := earlier.Join(last).SelectScalars(r.order.Column)
-	if lookup := r.lookup.lookUpRefinement(selector); r.isSmall(lookup) {
+	if lookup := r.lookup.lookUpRefinement(selector); r.hasFewTies(lookup) {
 		return r.readRange(ctx, lookup, selector)
 	}
 	if err := r.readSelected(ctx, earlier.SelectScalars(r.order.Column)); err != nil || r.first.IsFull() {
@@ -104,7 +105,7 @@ func (r *rangeReader) readValuesThrough(ctx context.Context, earlier termquery.V
 // readEqualValues reads the rows of equal, which only their keys order, after startKey.
 func (r *rangeReader) readEqualValues(ctx context.Context, equal *termquery.Selector, startKey string) error {
 	lookup := r.lookup.lookUpRefinement(equal)
-	if r.isSmall(lookup) || lookup.uncoveredRowCount > 0 {
+	if r.hasFewTies(lookup) || lookup.uncoveredRowCount > 0 {
 		return r.readRange(ctx, lookup, equal)
 	}
 	// The terms of the keys that are times follow those of the others, so each kind has its own ranges.

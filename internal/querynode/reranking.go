@@ -104,7 +104,8 @@ func (r *reranker) completeCandidates(ctx context.Context, job *scheduler.Job, c
 		if err != nil {
 			return err
 		}
-		if err := r.scoreRows(ctx, core, new(newFieldVerifier(core, false)), lookup, rows); err != nil {
+		// buildResponse verifies the fields of every candidate after all their uses.
+		if err := r.scoreRows(ctx, core, func(replica.StoredRow) error { return nil }, lookup, rows); err != nil {
 			return err
 		}
 		withContent, withoutContent := r.divideCandidates(rows)
@@ -126,28 +127,23 @@ func (r *reranker) listCandidates(ctx context.Context, core *scheduler.Core, cov
 		var err error
 		if textHits, _, err = findTextHits(ctx, core, &textQuery, coverage, held.views); err != nil {
 			return nil, err
-		} else if err := new(replica.RowVerifier).VerifyHits(textHits); err != nil {
-			return nil, err
 		}
 	}
 	storage := make([]rankedRow, 0, len(held.hits)+len(textHits))
+	shardIndexes := mapViewsToShards(coverage, held.views)
 	for index, hit := range held.hits {
-		stored, isLive := held.views[hit.viewIndex].FindLiveRow(hit.position)
-		if !isLive {
-			return nil, fmt.Errorf("%w: the hit at position %d of shard %d is no longer stored", replica.ErrCorrupt, hit.position, coverage.Shards[hit.viewIndex])
-		}
-		row := rankedRow{Hit: replica.Hit{StoredRow: stored}, id: termindex.NewRowID(coverage.Shards[hit.viewIndex], hit.position)}
+		row := shardIndexes.newRankedRow(hit.StoredRow)
 		if r.hasVector() {
-			row.Distance, row.hasDistance, row.vectorRank = hit.distance, true, index+1
+			row.Distance, row.hasDistance, row.vectorRank = hit.Distance, true, index+1
 		} else {
-			row.textScore, row.textRank = -hit.distance, index+1
+			row.textScore, row.textRank = -hit.Distance, index+1
 		}
 		storage = append(storage, row)
 	}
-	shardIndexes := mapViewsToShards(coverage, held.views)
 	for index, hit := range textHits {
-		id := termindex.NewRowID(shardIndexes[hit.GetView()], hit.GetPosition())
-		storage = append(storage, rankedRow{Hit: replica.Hit{StoredRow: hit.StoredRow}, id: id, textScore: -hit.Distance, textRank: index + 1})
+		row := shardIndexes.newRankedRow(hit.StoredRow)
+		row.textScore, row.textRank = -hit.Distance, index+1
+		storage = append(storage, row)
 	}
 	rows := make([]*rankedRow, len(storage))
 	for index := range storage {
@@ -164,8 +160,15 @@ func (r *reranker) listCandidates(ctx context.Context, core *scheduler.Core, cov
 	return slices.CompactFunc(rows, func(left, right *rankedRow) bool { return left.id == right.id }), nil
 }
 
-func mapViewsToShards(coverage *querypb.Coverage, views []*replica.View) map[*replica.View]uint32 {
-	shardIndexes := make(map[*replica.View]uint32, len(views))
+// viewShards holds the shard index of each view of a read.
+type viewShards map[*replica.View]uint32
+
+func (s viewShards) newRankedRow(row replica.StoredRow) rankedRow {
+	return rankedRow{Hit: replica.Hit{StoredRow: row}, id: termindex.NewRowID(s[row.GetView()], row.GetPosition())}
+}
+
+func mapViewsToShards(coverage *querypb.Coverage, views []*replica.View) viewShards {
+	shardIndexes := make(viewShards, len(views))
 	for index, view := range views {
 		shardIndexes[view] = coverage.Shards[index]
 	}
@@ -173,7 +176,7 @@ func mapViewsToShards(coverage *querypb.Coverage, views []*replica.View) map[*re
 }
 
 // scoreRows sets the score of rows, which ascend by ID, and before that the values that rank_by and max_distance need.
-func (r *reranker) scoreRows(ctx context.Context, core *scheduler.Core, verifier *fieldVerifier, lookup *termLookup, rows []*rankedRow) error {
+func (r *reranker) scoreRows(ctx context.Context, core *scheduler.Core, verifyFields func(replica.StoredRow) error, lookup *termLookup, rows []*rankedRow) error {
 	if r.hasVector() && (r.query.MaxDistance != nil || r.rankBy != nil && r.rankBy.ReadsDistance()) {
 		r.computeDistances(core, rows)
 	}
@@ -191,7 +194,7 @@ func (r *reranker) scoreRows(ctx context.Context, core *scheduler.Core, verifier
 			continue
 		}
 		core.Yield()
-		err := cmp.Or(verifier.verifyFields(row.StoredRow), ctx.Err())
+		err := cmp.Or(verifyFields(row.StoredRow), ctx.Err())
 		if err != nil {
 			return err
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 )
 
 // rankAllMatches returns the top_k rows by rank_by. With a vector, a row need not match the text.
@@ -80,13 +79,13 @@ func getNegatedScore(row *rankedRow) float32 { return float32(-row.score) }
 
 // rankMatches scores matches, which are rows of batch in their order, and offers them to best.
 func (r *reranker) rankMatches(
-	ctx context.Context, batch *candidateBatch, lookup *termLookup, matches []replica.StoredRow, shardIndexes map[*replica.View]uint32, best *groupedTopK[*rankedRow],
+	ctx context.Context, batch *candidateBatch, lookup *termLookup, matches []replica.StoredRow, shardIndexes viewShards, best *groupedTopK[*rankedRow],
 ) error {
 	storage, rows := make([]rankedRow, len(matches)), make([]*rankedRow, len(matches))
 	for index, stored := range matches {
-		storage[index].StoredRow, storage[index].id, rows[index] = stored, termindex.NewRowID(shardIndexes[stored.GetView()], stored.GetPosition()), &storage[index]
+		storage[index], rows[index] = shardIndexes.newRankedRow(stored), &storage[index]
 	}
-	if err := r.scoreRows(ctx, batch.core, &batch.verifier, lookup, rows); err != nil {
+	if err := r.scoreRows(ctx, batch.core, batch.verifier.verifyFields, lookup, rows); err != nil {
 		return err
 	}
 	bound := best.collectHits(nil)

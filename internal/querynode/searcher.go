@@ -79,7 +79,7 @@ func (q *searchQuery) buildOutcome(hits []replica.Hit, err error, lookup *termLo
 	}
 	var response *querypb.SearchResponse
 	if q.handoff != nil {
-		response, err = q.handoff.holdHits(coverage, hits, views)
+		response = q.handoff.holdHits(coverage, hits, views)
 	} else {
 		response, err = buildResponse(coverage, hits, q)
 	}

@@ -28,6 +28,8 @@ type termLookup struct {
 
 	uncovered                       []termindex.Range
 	liveRowCount, uncoveredRowCount int64
+	// omitsSelectedRows makes a candidateReader pass only the IDs of the selected rows, which costs a third as much.
+	omitsSelectedRows bool
 	// refinements are the results of lookUpRefinement.
 	refinements []*termLookup
 }
@@ -145,6 +147,20 @@ func (l *termLookup) appendLiveRows(rows []replica.StoredRow, selected []termind
 		rows = replica.AppendLiveLookups(rows, lookups[:len(group)])
 	}
 	return rows
+}
+
+// removeDeadRows keeps the live rows of selected, which ascend.
+func (l *termLookup) removeDeadRows(selected []termindex.RowID) []termindex.RowID {
+	live := selected[:0]
+	for len(selected) > 0 {
+		shardIndex := selected[0].GetShardIndex()
+		for tester := l.views[shardIndex].NewLivenessTester(); len(selected) > 0 && selected[0].GetShardIndex() == shardIndex; selected = selected[1:] {
+			if tester.IsLive(selected[0].GetPosition()) {
+				live = append(live, selected[0])
+			}
+		}
+	}
+	return live
 }
 
 // selectsLiveRows reports whether count of the first selected rows are live. It may be false although later ones are.

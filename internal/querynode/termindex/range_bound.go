@@ -8,9 +8,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
-// FindBound returns a term of a single-valued column that about rowCount rows of values precede or have, in a direction. It is the
-// nearest term at which any one file or memtable has that many, so the rows that only precede it are fewer than rowCount in each.
-// isFound is false if none has that many rows in values. The result is an estimate, because it counts dead rows and omits uncovered ones.
+// FindBound returns a term of a single-valued column that about rowCount rows of values precede or have, in a direction. The rows that only
+// precede it are fewer than rowCount in each file and memtable. isFound is false if none of those has that many rows in values.
+// The result is an estimate, because it counts dead rows and omits uncovered ones.
 func (c *Collection) FindBound(key termquery.Column, values termquery.ValueRange, isDescending bool, rowCount int) (bound string, isFound bool) {
 	target := c.useColumn(key)
 	if target == nil {
@@ -24,6 +24,26 @@ func (c *Collection) FindBound(key termquery.Column, values termquery.ValueRange
 	}
 	target.unlock()
 	defer m.Release()
+	m.guardReads(func() {
+		if bound, isFound = findNearestBound(m, tables, values, isDescending, rowCount); !isFound {
+			return
+		}
+		// Files with similar values have about rowCount rows each, so the second search asks each only for its share.
+		earlier, _ := values.SplitAt(bound, isDescending)
+		var earlierCount int64
+		for s := range m.iterateSegments {
+			start, end := s.findPostings(earlier)
+			earlierCount += end - start
+		}
+		if share := float64(rowCount) / float64(max(earlierCount, 1)); share < 0.75 {
+			bound, isFound = findNearestBound(m, tables, values, isDescending, 1+int(share*float64(rowCount)))
+		}
+	})
+	return bound, isFound
+}
+
+// findNearestBound returns the nearest term at which any one file of m, or any of tables, has rowCount rows of values.
+func findNearestBound(m *Matches, tables []tableRows, values termquery.ValueRange, isDescending bool, rowCount int) (bound string, isFound bool) {
 	narrowValues := func(term []byte, exists bool) {
 		// A corrupt file can yield any term.
 		if exists && values.Start <= string(term) && string(term) < values.End {
@@ -31,20 +51,23 @@ func (c *Collection) FindBound(key termquery.Column, values termquery.ValueRange
 			values, _ = values.SplitAt(bound, isDescending)
 		}
 	}
-	m.guardReads(func() {
-		for s := range m.iterateSegments {
-			narrowValues(s.findTermOfRow(values, isDescending, int64(rowCount)))
-		}
-	})
+	for s := range m.iterateSegments {
+		narrowValues(s.findTermOfRow(values, isDescending, int64(rowCount)))
+	}
 	for index := range tables {
 		narrowValues(tables[index].findTermOfRow(values, isDescending, rowCount))
 	}
 	return bound, isFound
 }
 
+// findPostings returns the indexes of the postings of values among those of the file.
+func (s *segment) findPostings(values termquery.ValueRange) (start, end int64) {
+	return s.NewCursor(values.Start).GetEarlierPostingCount(), s.NewCursor(values.End).GetEarlierPostingCount()
+}
+
 // findTermOfRow returns the term of row number rowCount among the rows in values, counted from 1 in a direction.
 func (s *segment) findTermOfRow(values termquery.ValueRange, isDescending bool, rowCount int64) (term []byte, exists bool) {
-	start, end := s.NewCursor(values.Start).GetEarlierPostingCount(), s.NewCursor(values.End).GetEarlierPostingCount()
+	start, end := s.findPostings(values)
 	if end-start < rowCount {
 		return nil, false
 	} else if isDescending {

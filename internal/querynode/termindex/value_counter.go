@@ -1,6 +1,8 @@
 package termindex
 
 import (
+	"slices"
+
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
@@ -27,7 +29,7 @@ type segmentCounts struct {
 	pending, counts []uint32
 }
 
-// NewValueCounter returns a counter that passes the terms of scalars to addTerm, the last of them in Finish. A term can be passed
+// NewValueCounter returns a counter that passes the terms of the counted rows to addTerm, the last of them in Finish. A term can be passed
 // several times. The first call for a column starts to index it. The caller must call Release.
 func (c *Collection) NewValueCounter(columnName string, addTerm func(term []byte, rowCount uint64)) *ValueCounter {
 	counter := &ValueCounter{matches: &Matches{}, addTerm: addTerm}
@@ -44,24 +46,22 @@ func (c *Collection) NewValueCounter(columnName string, addTerm func(term []byte
 }
 
 // CountRows counts those of rows that have a scalar or no value in a file of the index. rows ascend, and are live.
-// It sets isSkipped[i] if it has not counted rows[i], because that is in no file, or has a list or an object.
-func (c *ValueCounter) CountRows(rows []RowID, isSkipped []bool) {
+// It appends the ascending indexes of the others to skippedIndexes: those that are in no file, or have a list or an object.
+func (c *ValueCounter) CountRows(rows []RowID, skippedIndexes []int) []int {
 	scratch := acquireScratch()
 	defer scratch.release()
 	c.matches.guardReads(func() {
-		for len(rows) > 0 {
-			count := 1
-			if r := c.findRoute(rows[0]); r == nil {
-				isSkipped[0] = true
-			} else {
-				for last := NewRowID(rows[0].GetShardIndex(), r.end); count < len(rows) && rows[count] <= last; {
-					count++
-				}
-				c.countRouteRows(r, rows[:count], isSkipped[:count], scratch)
+		for start := 0; start < len(rows); {
+			r := c.findRoute(rows[start])
+			if r == nil {
+				skippedIndexes, start = append(skippedIndexes, start), start+1
+				continue
 			}
-			rows, isSkipped = rows[count:], isSkipped[count:]
+			rowCount, _ := slices.BinarySearch(rows[start:], NewRowID(rows[start].GetShardIndex(), r.end)+1)
+			skippedIndexes, start = c.countRouteRows(r, rows[start:start+rowCount], start, skippedIndexes, scratch), start+rowCount
 		}
 	})
+	return skippedIndexes
 }
 
 func (c *ValueCounter) findRoute(row RowID) *route {
@@ -71,8 +71,9 @@ func (c *ValueCounter) findRoute(row RowID) *route {
 	return c.routes.findRoute(row)
 }
 
-// countRouteRows skips a row that the run omits, because a merge has found it dead in a later view than the caller's.
-func (c *ValueCounter) countRouteRows(r *route, rows []RowID, isSkipped []bool, scratch *scratch) {
+// countRouteRows is CountRows for the rows of r, the first of which has firstIndex. It also skips a row that the run omits, because a
+// merge has found it dead in a later view than the caller's.
+func (c *ValueCounter) countRouteRows(r *route, rows []RowID, firstIndex int, skippedIndexes []int, scratch *scratch) []int {
 	s := &c.segments[r.segmentIndex]
 	if !s.isOpen {
 		if cursor := s.NewCursor(string(termquery.ContainerTerm)); cursor.IsValid() && string(cursor.GetTerm()) == string(termquery.ContainerTerm) {
@@ -80,22 +81,29 @@ func (c *ValueCounter) countRouteRows(r *route, rows []RowID, isSkipped []bool, 
 		}
 		s.isOpen = true
 	}
-	scratch.rowNumbers = resizeZeroed(scratch.rowNumbers, len(rows))
+	scratch.rowNumbers = slices.Grow(scratch.rowNumbers[:0], len(rows))[:len(rows)]
 	ordinals := scratch.rowNumbers
-	for index, row := range rows {
-		if r.isDense {
-			ordinals[index], isSkipped[index] = r.firstRow+uint32(row.GetPosition()-r.start-1), false
-		} else if rowNumber, isFound := s.FindRow(&s.GetRuns()[r.runIndex], row.GetPosition()); isFound {
-			ordinals[index], isSkipped[index] = rowNumber, false
-		} else {
-			isSkipped[index] = true
+	if base := r.firstRow - uint32(r.start) - 1; r.isDense {
+		for index, row := range rows {
+			ordinals[index] = base + uint32(row)
+		}
+		s.ReadOrdinals(ordinals)
+	} else {
+		scratch.marks = resizeZeroed(scratch.marks, len(rows))
+		for index, row := range rows {
+			rowNumber, isFound := s.FindRow(&s.GetRuns()[r.runIndex], row.GetPosition())
+			scratch.marks[index] = convertBool(isFound)
+			ordinals[index] = rowNumber * uint32(scratch.marks[index])
+		}
+		s.ReadOrdinals(ordinals)
+		for index, mark := range scratch.marks {
+			ordinals[index] *= uint32(mark)
 		}
 	}
-	s.ReadOrdinals(ordinals)
 	for index, ordinal := range ordinals {
 		switch {
-		case isSkipped[index] || ordinal == 0 || ordinal == s.containerOrdinal:
-			isSkipped[index] = true
+		case ordinal == 0 || ordinal == s.containerOrdinal:
+			skippedIndexes = append(skippedIndexes, firstIndex+index)
 		case s.counts != nil:
 			s.counts[ordinal]++
 		default:
@@ -111,15 +119,15 @@ func (c *ValueCounter) countRouteRows(r *route, rows []RowID, isSkipped []bool, 
 	} else if len(s.pending) >= maxPendingOrdinalCount {
 		c.flushSegment(s, scratch, func() {})
 	}
+	return skippedIndexes
 }
 
 // flushSegment passes the counts of s to addTerm, and empties them.
 func (c *ValueCounter) flushSegment(s *segmentCounts, scratch *scratch, yield func()) {
 	cursor := s.NewCursor("")
 	addOrdinal := func(ordinal uint32, rowCount int) {
-		if cursor.SeekOrdinal(ordinal); termquery.IsScalar(cursor.GetTerm()) {
-			c.addTerm(cursor.GetTerm(), uint64(rowCount))
-		}
+		cursor.SeekOrdinal(ordinal)
+		c.addTerm(cursor.GetTerm(), uint64(rowCount))
 		yield()
 	}
 	for ordinal, rowCount := range s.counts {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 func TestMergeIsExactOrSaysThatItIsNot(t *testing.T) {
@@ -13,8 +15,8 @@ func TestMergeIsExactOrSaysThatItIsNot(t *testing.T) {
 	for range 3000 {
 		var total Table
 		tables, limit, valueCount := make([]Table, 1+random.IntN(4)), 1+random.IntN(5), 1+random.IntN(60)
-		for range random.IntN(400) {
-			term := fmt.Append(nil, "v", random.IntN(1+random.IntN(valueCount)))
+		for range random.IntN(1 + random.IntN(4000)) {
+			term := []byte(termquery.EncodeString(fmt.Sprintf("%*d", 1+random.IntN(2)*15, random.IntN(1+random.IntN(valueCount)))))
 			tables[random.IntN(len(tables))].AddTerm(term, 1)
 			total.AddTerm(term, 1)
 		}
@@ -23,7 +25,7 @@ func TestMergeIsExactOrSaysThatItIsNot(t *testing.T) {
 			truncated = append(truncated, tables[index].Summarize(limit, random.IntN(300)))
 			complete = append(complete, tables[index].Summarize(limit, truncated[index].CompleteSize))
 		}
-		expected := selectMostFrequent(total.values, limit)
+		expected := selectMostFrequent(total.ListValues(), limit)
 		actual, isExact := MergeSummaries(complete, limit)
 		require.True(t, isExact)
 		require.Equal(t, expected, actual)

@@ -2,136 +2,170 @@
 package facet
 
 import (
-	"cmp"
-	"slices"
-	"strings"
+	"bytes"
+	"hash/maphash"
+	"unsafe"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/topk"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
-	// valueOverheadSize is what a value takes in a Summary besides its term, and valueMemorySize what it takes in a Table.
-	valueOverheadSize = 8
-	valueMemorySize   = 96
+	minSlotCount = 16
+	// A term of fewer than inlineSize bytes is compared within its slot.
+	inlineSize = 16
+	// maxPendingCount terms have their slots loaded together, so that the cache misses overlap.
+	maxPendingCount = 64
 )
 
-// Value is the number of rows that have a term.
-type Value struct {
-	Term     termquery.Term
-	RowCount uint64
+// The seed keeps a client from choosing values that collide.
+var seed = maphash.MakeSeed()
+
+// slot is all that the count of a known, short term reads and writes, in half a cache line.
+type slot struct {
+	// inline has the start of the term, and in its last byte the term's size up to inlineSize. That is 0 in an empty slot.
+	inline   [inlineSize]byte
+	rowCount uint64
+	// lastList is the pendingTerm.list of the latest addition. index counts the terms in the order of their first addition.
+	lastList, index uint32
 }
 
-// compareValues puts the most frequent first.
-func compareValues(left, right Value) int {
-	if left.RowCount != right.RowCount {
-		return cmp.Compare(right.RowCount, left.RowCount)
-	}
-	return strings.Compare(string(left.Term), string(right.Term))
+// pendingTerm is an addition that has not reached its slot.
+type pendingTerm struct {
+	hash, rowCount uint64
+	// end is that of the term in pendingBytes. list is 0, or numbers the list that has the term.
+	end  int
+	list uint32
 }
 
-// Table counts rows by value. The zero value is empty. It is not safe for concurrent use.
+// Table counts rows by value, of which at most 2^32 may be lists. The zero value is empty. It is not safe for concurrent use.
 type Table struct {
-	values  []Value
-	indexes map[termquery.Term]uint32
-	// lastLists[i] is the value of listCount when a list last had values[i]. It may be shorter than values.
-	lastLists     []uint64
-	listCount     uint64
-	termByteCount int
-	term          []byte
+	// slots is a linear-probing table, at most half full. The term with index i ends at termBytes[termEnds[i]], and has hashes[i].
+	slots     []slot
+	termBytes []byte
+	termEnds  []int
+	hashes    []uint64
+
+	pending      []pendingTerm
+	pendingBytes []byte
+	listCount    uint32
+	// prefetchSink keeps the compiler from removing the loads that only prefetch.
+	prefetchSink uint32
 }
 
-// findIndex returns the index of term in values, where it adds an absent one.
-func (t *Table) findIndex(term []byte) uint32 {
-	index, exists := t.indexes[termquery.Term(term)]
-	if !exists {
-		if index = uint32(len(t.values)); t.indexes == nil {
-			t.indexes = map[termquery.Term]uint32{}
-		}
-		t.values, t.termByteCount = append(t.values, Value{Term: termquery.Term(term)}), t.termByteCount+len(term)
-		t.indexes[t.values[index].Term] = index
+func (t *Table) getTerm(index uint32) []byte {
+	if index == 0 {
+		return t.termBytes[:t.termEnds[0]]
 	}
-	return index
+	return t.termBytes[t.termEnds[index-1]:t.termEnds[index]]
 }
 
-// AddTerm counts rowCount further rows with the scalar of term.
+// findSlot returns the slot of term, which is not empty. It adds an absent term, so the table must have room for one.
+func (t *Table) findSlot(term []byte, hash uint64) *slot {
+	var inline [inlineSize]byte
+	copy(inline[:], term)
+	inline[inlineSize-1] = byte(min(len(term), inlineSize))
+	for mask, index := uint64(len(t.slots)-1), hash; ; index++ {
+		s := &t.slots[index&mask]
+		if s.inline == inline && (len(term) < inlineSize || t.hashes[s.index] == hash && bytes.Equal(t.getTerm(s.index), term)) {
+			return s
+		} else if s.inline[inlineSize-1] == 0 {
+			s.inline, s.index, t.termBytes = inline, uint32(len(t.hashes)), append(t.termBytes, term...)
+			t.termEnds, t.hashes = append(t.termEnds, len(t.termBytes)), append(t.hashes, hash)
+			return s
+		}
+	}
+}
+
+// reserveSlots makes room for termCount further terms.
+func (t *Table) reserveSlots(termCount int) {
+	slotCount := max(len(t.slots), minSlotCount)
+	for slotCount < 2*(len(t.hashes)+termCount) {
+		slotCount *= 2
+	}
+	if slotCount == len(t.slots) {
+		return
+	}
+	previous, mask := t.slots, uint64(slotCount-1)
+	t.slots = make([]slot, slotCount)
+	for _, moved := range previous {
+		if moved.inline[inlineSize-1] != 0 {
+			index := t.hashes[moved.index]
+			for t.slots[index&mask].inline[inlineSize-1] != 0 {
+				index++
+			}
+			t.slots[index&mask] = moved
+		}
+	}
+}
+
+// addPendingTerm takes the term that pendingBytes has gained.
+func (t *Table) addPendingTerm(pendingBytes []byte, rowCount uint64, list uint32) {
+	if term := pendingBytes[len(t.pendingBytes):]; termquery.IsScalar(term) {
+		t.pending, t.pendingBytes = append(t.pending, pendingTerm{maphash.Bytes(seed, term), rowCount, len(pendingBytes), list}), pendingBytes
+	}
+	if len(t.pending) == maxPendingCount {
+		t.applyPendingTerms()
+	}
+}
+
+func (t *Table) applyPendingTerms() {
+	t.reserveSlots(len(t.pending))
+	var sum uint32
+	for _, term := range t.pending {
+		sum += t.slots[term.hash&uint64(len(t.slots)-1)].index
+	}
+	start := 0
+	for _, term := range t.pending {
+		if s := t.findSlot(t.pendingBytes[start:term.end], term.hash); term.list == 0 || s.lastList != term.list {
+			s.rowCount, s.lastList = s.rowCount+term.rowCount, term.list
+		}
+		start = term.end
+	}
+	t.pending, t.pendingBytes, t.prefetchSink = t.pending[:0], t.pendingBytes[:0], sum
+}
+
+// AddTerm counts rowCount further rows with term. It ignores a term that is no scalar's.
 func (t *Table) AddTerm(term []byte, rowCount uint64) {
-	index := t.findIndex(term)
-	t.values[index].RowCount += rowCount
+	t.addPendingTerm(append(t.pendingBytes, term...), rowCount, 0)
 }
 
 // AddRow counts a row with value once for that scalar, or for each distinct scalar of that list. An object has no values.
 func (t *Table) AddRow(value attributes.Value) {
 	if !value.IsContainer() {
-		t.term = termquery.AppendScalarTerm(t.term[:0], value)
-		t.AddTerm(t.term, 1)
-		return
-	} else if value.Kind == attributes.KindObject {
-		return
-	}
-	t.listCount++
-	for element := range value.Members() {
-		if t.term = termquery.AppendScalarTerm(t.term[:0], element); !termquery.IsScalar(t.term) {
-			continue
-		}
-		index := t.findIndex(t.term)
-		for int(index) >= len(t.lastLists) {
-			t.lastLists = append(t.lastLists, 0)
-		}
-		if t.lastLists[index] != t.listCount {
-			t.lastLists[index] = t.listCount
-			t.values[index].RowCount++
+		t.addPendingTerm(termquery.AppendScalarTerm(t.pendingBytes, value), 1, 0)
+	} else if value.Kind != attributes.KindObject {
+		t.listCount++
+		for element := range value.Members() {
+			t.addPendingTerm(termquery.AppendScalarTerm(t.pendingBytes, element), 1, t.listCount)
 		}
 	}
 }
 
-// AddTable adds the counts of other, whose rows t has not counted.
-func (t *Table) AddTable(other *Table) {
-	for _, value := range other.values {
-		t.term = append(t.term[:0], value.Term...)
-		t.AddTerm(t.term, value.RowCount)
-	}
-}
-
-// GetMemorySize returns about the bytes that t holds.
-func (t *Table) GetMemorySize() int { return t.termByteCount + valueMemorySize*len(t.values) }
-
-// Summarize returns at least the minValueCount most frequent values, and further ones up to about maxSize bytes. The result may alias t.
-func (t *Table) Summarize(minValueCount, maxSize int) Summary {
-	summary := Summary{Values: t.values, CompleteSize: t.termByteCount + valueOverheadSize*len(t.values)}
-	if summary.CompleteSize <= maxSize || len(t.values) <= minValueCount {
-		return summary
-	}
-	// Omitting all values of one count needs no order among them, and keeps MaxOmittedRowCount below every reported count.
-	if valueCount := len(t.values) * maxSize / summary.CompleteSize; valueCount > minValueCount {
-		rowCounts := make([]uint64, len(t.values))
-		for index, value := range t.values {
-			rowCounts[index] = value.RowCount
-		}
-		slices.Sort(rowCounts)
-		summary.Values, summary.MaxOmittedRowCount = nil, rowCounts[len(rowCounts)-1-valueCount]
-		size := 0
-		for _, value := range t.values {
-			if value.RowCount > summary.MaxOmittedRowCount {
-				summary.Values, size = append(summary.Values, value), size+len(value.Term)
-			}
-		}
-		if len(summary.Values) >= minValueCount && size <= maxSize {
-			return summary
-		}
-	}
-	values := selectMostFrequent(t.values, minValueCount+1)
-	summary.Values, summary.MaxOmittedRowCount = values[:minValueCount], values[minValueCount].RowCount
-	return summary
-}
-
-func selectMostFrequent(values []Value, count int) []Value {
-	selector := topk.Selector[Value]{Count: count, Compare: compareValues}
+// AddValues adds counts of rows that t has not counted.
+func (t *Table) AddValues(values []Value) {
 	for _, value := range values {
-		if selector.Accepts(value) {
-			selector.Add(value)
+		t.addPendingTerm(append(t.pendingBytes, value.Term...), value.RowCount, 0)
+	}
+}
+
+// ListValues returns all values, in the order of their first addition.
+func (t *Table) ListValues() []Value {
+	t.applyPendingTerms()
+	values, terms := make([]Value, len(t.hashes)), termquery.Term(t.termBytes)
+	for index := range t.slots {
+		if s := &t.slots[index]; s.inline[inlineSize-1] != 0 {
+			values[s.index].RowCount = s.rowCount
 		}
 	}
-	return selector.GetSorted()
+	start := 0
+	for index, end := range t.termEnds {
+		values[index].Term, start = terms[start:end], end
+	}
+	return values
+}
+
+// GetMemorySize returns about the bytes that t and the result of ListValues hold.
+func (t *Table) GetMemorySize() int {
+	return len(t.slots)*int(unsafe.Sizeof(slot{})) + cap(t.termBytes) + len(t.termBytes) + cap(t.hashes)*16 + len(t.hashes)*int(unsafe.Sizeof(Value{}))
 }

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"math"
+	"slices"
+)
+
+// LivenessTester tests ascending positions of one view. It searches the view's parts only when a position has left the previous one's.
+type LivenessTester struct {
+	view *View
+	// part is nil, or is the last part that starts at or before each position below partEnd.
+	part    *part
+	partEnd uint64
+}
+
+// NewLivenessTester returns a tester of v, which must not move.
+func (v *View) NewLivenessTester() LivenessTester { return LivenessTester{view: v} }
+
+// IsLive is FindLiveRow without the row. position must be at least that of the previous call.
+func (t *LivenessTester) IsLive(position uint64) bool {
+	if position > t.view.applied || t.view.superseded.contains(position) {
+		return false
+	}
+	if position >= t.partEnd {
+		t.part, t.partEnd = t.view.layout.findPartRange(position)
+	}
+	if t.part != nil {
+		if _, isStored := t.part.fields.findRow(position); isStored {
+			return true
+		}
+	}
+	// This verifies that the row is absent.
+	_, isStored := t.view.FindStoredRow(position)
+	return isStored
+}
+
+// findPartRange is findPart, with the first position of the next part.
+func (l *layout) findPartRange(position uint64) (_ *part, end uint64) {
+	next, _ := slices.BinarySearch(l.firstPositions, position+1)
+	if end = math.MaxUint64; next < len(l.parts) {
+		end = l.firstPositions[next]
+	}
+	if next == 0 {
+		return nil, end
+	}
+	return &l.parts[next-1], end
+}
+
+// MoveToView returns the row as one of view, which must be a copy of its own.
+func (r StoredRow) MoveToView(view *View) StoredRow { return StoredRow{r.part, view, r.row} }
