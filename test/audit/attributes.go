@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 // The attribute names. An insert writes the version, also in a list after a null, and updates set and remove the labels.
@@ -43,6 +44,9 @@ func (r *Request) buildInsertedAttributes() map[string]any {
 	values := map[string]any{versionName: r.Version}
 	if r.HasNullElement {
 		values[listName] = []any{nil, r.Version}
+	}
+	if r.HasTitle {
+		values[titleName] = strings.Join(generateTitle(r.Version), " ")
 	}
 	return values
 }

@@ -26,6 +26,7 @@ const (
 	RuleExact         Rule = "exact"          // an answer is approximate only with an index, and without the exact option
 	RuleFindable      Rule = "findable"       // a row's own vector finds it whenever an exact search would
 	RuleRecall        Rule = "recall"         // approximate searches reach the target recall
+	RuleRanking       Rule = "ranking"        // no hit of a keyword search precedes one that is better under any statistics
 	RuleResultOrder   Rule = "result-order"   // hits ascend by distance and key; get keeps the request order
 	RuleFlush         Rule = "flush"          // flushed writes are below the checkpoint and in the object store
 	RuleRetryable     Rule = "retryable"      // a valid call fails only with a retryable error

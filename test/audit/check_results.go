@@ -10,6 +10,8 @@ func (c *checker) checkResult(read *call) {
 	switch read.Request.Operation {
 	case Search:
 		c.checkSearch(read)
+	case TextSearch:
+		c.checkTextSearch(read)
 	case Get:
 		c.checkRows(read, read.Request.Keys)
 		compareIndexes := func(a, b Row) int {
@@ -71,11 +73,11 @@ func (c *checker) checkRows(read *call, keys []string) {
 func (c *checker) checkCount(read *call) {
 	var minCount, maxCount int
 	for key := range c.log.transitions {
-		states, filter := c.log.getStates(key, &read.positions), read.Request.Filter
-		if !slices.ContainsFunc(states, func(state Attributes) bool { return !filter.matchesRow(state) }) {
+		states, count := c.log.getStates(key, &read.positions), &read.Request
+		if !slices.ContainsFunc(states, func(state Attributes) bool { return !count.matchesRow(state) }) {
 			minCount++
 		}
-		if slices.ContainsFunc(states, filter.matchesRow) {
+		if slices.ContainsFunc(states, count.matchesRow) {
 			maxCount++
 		}
 	}
@@ -98,7 +100,8 @@ func computeHit(search *Request, key string, state Attributes) (Row, bool) {
 	return hit, search.MaxDistance == nil || hit.Distance <= *search.MaxDistance
 }
 
-func (c *checker) checkSearch(read *call) {
+// checkHitList checks what does not depend on the ranking, and returns the keys of this page and of the earlier ones.
+func (c *checker) checkHitList(read *call) map[string]bool {
 	search, hits := &read.Request, read.Response.Rows
 	returnedKeys := c.checkStates(read)
 	if !slices.IsSortedFunc(hits, compareHits) {
@@ -107,12 +110,7 @@ func (c *checker) checkSearch(read *call) {
 	if len(hits) > search.TopK {
 		c.report(RuleContent, read, "%d hits exceed top_k %d", len(hits), search.TopK)
 	}
-	for _, hit := range hits {
-		if expected, isMatch := computeHit(search, hit.Key, hit.Attributes); !isMatch || hit != expected {
-			c.report(RuleContent, read, "hit is %+v, expected %+v (matches the search: %t)", hit, expected, isMatch)
-		}
-	}
-	if read.Response.IsApproximate && (search.IsExact || c.firstIndexCreation == nil || c.firstIndexCreation.Start > read.End) {
+	if read.Response.IsApproximate && (search.IsExact || search.Operation == TextSearch || c.firstIndexCreation == nil || c.firstIndexCreation.Start > read.End) {
 		c.report(RuleExact, read, "the answer is approximate, but the search is exact or the collection has no index")
 	}
 	// A page with a token is an ordinary search of the rows that no earlier page has returned.
@@ -121,6 +119,17 @@ func (c *checker) checkSearch(read *call) {
 			c.report(RulePage, read, "key %q was a hit of an earlier page", key)
 		}
 		returnedKeys[key] = true
+	}
+	return returnedKeys
+}
+
+func (c *checker) checkSearch(read *call) {
+	search, hits := &read.Request, read.Response.Rows
+	returnedKeys := c.checkHitList(read)
+	for _, hit := range hits {
+		if expected, isMatch := computeHit(search, hit.Key, hit.Attributes); !isMatch || hit != expected {
+			c.report(RuleContent, read, "hit is %+v, expected %+v (matches the search: %t)", hit, expected, isMatch)
+		}
 	}
 	if search.isPagedByOffsetAlone() || search.GroupBy != "" {
 		c.checkPage(read)

@@ -37,9 +37,10 @@ const (
 // TestGuaranteesUnderFaults runs an independent sequence of faults on each role. A round ends with SIGKILL
 // of all nodes and the loss of all query and flush disks, and with corruption of the index's objects.
 func TestGuaranteesUnderFaults(t *testing.T) {
-	t.Run("exact", func(t *testing.T) { runFaults(t, false, client.Float32) })
-	t.Run("indexed", func(t *testing.T) { runFaults(t, true, client.Float32) })
-	t.Run("int8", func(t *testing.T) { runFaults(t, true, client.Int8) })
+	t.Run("exact", func(t *testing.T) { runFaults(t, Config{VectorType: client.Float32}) })
+	t.Run("indexed", func(t *testing.T) { runFaults(t, Config{HasIndex: true, VectorType: client.Float32}) })
+	t.Run("int8", func(t *testing.T) { runFaults(t, Config{HasIndex: true, VectorType: client.Int8}) })
+	t.Run("text", func(t *testing.T) { runFaults(t, Config{HasText: true, VectorType: client.Float32}) })
 }
 
 func getRunParameters(t *testing.T) (duration time.Duration, seed uint64) {
@@ -50,7 +51,7 @@ func getRunParameters(t *testing.T) (duration time.Duration, seed uint64) {
 	return duration, seed
 }
 
-func runFaults(t *testing.T, hasIndex bool, vectorType client.VectorType) {
+func runFaults(t *testing.T, config Config) {
 	duration, seed := getRunParameters(t)
 	// Compaction, purging, garbage collection and log truncation all happen within seconds.
 	t.Setenv("VECLOG_TARGET_SEGMENT_COUNT", "4")
@@ -66,7 +67,7 @@ func runFaults(t *testing.T, hasIndex bool, vectorType client.VectorType) {
 	cluster := startCluster(t, "--gateways", "2")
 
 	var faultCount atomic.Int64
-	config := Config{Seed: seed, HasIndex: hasIndex, VectorType: vectorType}
+	config.Seed = seed
 	events := recordHistory(t, cluster, config, func(recorder *Recorder) error {
 		defer startCatalogueRuns(t, cluster, config, min(duration/2, maxCatalogueDuration))()
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -78,7 +79,9 @@ func runFaults(t *testing.T, hasIndex bool, vectorType client.VectorType) {
 		expectedCount := countApproximateSearches(recorder.GetHistory()) + 200
 		return errors.Join(
 			waitUntil("a segment is compacted", func() bool { return hasCompactedSegment(t.Context(), recorder.bucket.transport.(bucketTransport)) }),
-			waitUntil("searches use the index", func() bool { return !hasIndex || countApproximateSearches(recorder.GetHistory()) >= expectedCount }),
+			waitUntil("searches use the index", func() bool {
+				return !config.HasIndex || countApproximateSearches(recorder.GetHistory()) >= expectedCount
+			}),
 		)
 	})
 	t.Logf("seed %d; %d faults; %s", seed, faultCount.Load(), SummarizeHistory(events))

@@ -41,6 +41,8 @@ const (
 	ReadBucket  Operation = "bucket"
 	CreateIndex Operation = "create-index"
 	DropIndex   Operation = "drop-index"
+	// TextSearch is a search by Request.Words alone. The Distance of each hit is its negated score.
+	TextSearch Operation = "text-search"
 )
 
 // The operations of a catalogue run. A BatchSearch is recorded as its searches. ResolveAlias is a count through an alias.
@@ -70,11 +72,16 @@ type Request struct {
 	MustExist bool      `json:"must_exist,omitempty"`
 	// HasNullElement makes an insert write a list with a null element.
 	HasNullElement bool `json:"has_null_element,omitempty"`
+	// HasTitle makes an insert write the words of its version.
+	HasTitle bool `json:"has_title,omitempty"`
 	// An update sets the attribute SetName to Version.
 	SetName     string   `json:"set_name,omitempty"`
 	RemoveNames []string `json:"remove_names,omitempty"`
 
 	Filter Predicate `json:"filter,omitzero"`
+	// The text of a TextSearch or a count.
+	Words            []string `json:"words,omitempty"`
+	RequiresAllWords bool     `json:"requires_all_words,omitempty"`
 	// The fields of a search.
 	Vector      []float32 `json:"vector,omitempty"`
 	TopK        int       `json:"top_k,omitempty"`

@@ -32,6 +32,8 @@ type Config struct {
 	ObjectStore string
 	// HasIndex gives the collection an index, which is used only if --index-training-rows is below 500.
 	HasIndex bool
+	// HasText gives the rows titles, and adds searches and counts by keywords through the Go client and gRPC.
+	HasText bool
 	// HasCatalogue adds updates, conditions, deletes by filter, scans, result pages, alias switches and snapshots.
 	// The run then ends with a drop under load and an undrop, and erases its collections.
 	HasCatalogue bool
@@ -90,6 +92,11 @@ func (r *Recorder) createCollection(ctx context.Context, name string) error {
 	})
 	if err != nil {
 		return fmt.Errorf("create collection %s: %w", name, err)
+	}
+	if config.HasText {
+		if err := r.createTextIndex(ctx, name); err != nil {
+			return err
+		}
 	}
 	if config.ObjectStore != "" {
 		store, err := objectstore.Open(config.ObjectStore, nil)

@@ -48,7 +48,7 @@ func (t *goTransport) callMethod(ctx context.Context, request *Request) (Respons
 	case Insert, Update, Delete:
 		result, err := t.writeRows(ctx, request)
 		return Response{Token: result.Position, SkippedKeys: result.SkippedKeys}, err
-	case Search:
+	case Search, TextSearch:
 		result, err := t.Search(ctx, t.collection, buildQuery(request), options...)
 		return convertSearchResult(result), err
 	case BatchSearch:
@@ -70,7 +70,8 @@ func (t *goTransport) callMethod(ctx context.Context, request *Request) (Respons
 		result, err := t.Scan(ctx, t.collection, query, options...)
 		return Response{Token: result.Position, Rows: convertClientRows(result.Rows), NextCursor: result.NextCursor}, err
 	case Count:
-		result, err := t.CountByFilter(ctx, t.collection, request.Filter.formatExpression(), options...)
+		query := client.CountQuery{Filter: request.Filter.formatExpression(), Text: request.formatText(), TextOperator: request.formatTextOperator()}
+		result, err := t.CountByQuery(ctx, t.collection, query, options...)
 		return Response{Token: result.Position, RowCount: int(result.RowCount)}, err
 	case Flush:
 		token, err := t.Flush(ctx, t.collection)
@@ -115,12 +116,16 @@ func buildQuery(search *Request) client.Query {
 	return client.Query{
 		Vector: search.Vector, TopK: search.TopK, Filter: search.Filter.formatExpression(), MaxDistance: search.MaxDistance, Exact: search.IsExact,
 		Offset: search.Offset, PageToken: search.PageToken, GroupBy: search.GroupBy, GroupSize: search.GroupSize,
+		Text: search.formatText(), TextOperator: search.formatTextOperator(),
 	}
 }
 
 func convertSearchResult(result client.SearchResult) Response {
 	response := Response{Token: result.Position, IsApproximate: !result.Exact, NextPageToken: result.NextPageToken}
 	for _, hit := range result.Hits {
+		if hit.Score != nil {
+			hit.Distance = -float32(*hit.Score)
+		}
 		response.Rows = append(response.Rows, Row{Key: hit.Key, Attributes: parseAttributes(hit.Attributes), Distance: hit.Distance})
 	}
 	return response

@@ -57,7 +57,7 @@ func (t *grpcTransport) callMethod(ctx context.Context, request *Request) (Respo
 	case Insert, Update, Delete, DeleteMatches:
 		result, err := t.writeRows(ctx, collection, request)
 		return Response{Token: result.GetPosition(), SkippedKeys: result.GetSkippedKeys(), RowCount: int(result.GetDeletedCount())}, err
-	case Search:
+	case Search, TextSearch:
 		message := buildSearchMessage(request)
 		message.Collection, message.ExpectedId, message.Positions, message.Consistency = collection, id, tokens, consistency
 		result, err := t.stub.Search(ctx, message)
@@ -83,7 +83,9 @@ func (t *grpcTransport) callMethod(ctx context.Context, request *Request) (Respo
 		})
 		return Response{Token: result.GetPosition(), Rows: convertRows(result.GetRows()), NextCursor: result.GetNextCursor()}, err
 	case Count:
-		result, err := t.stub.Count(ctx, &veclogv1.CountRequest{Collection: collection, ExpectedId: id, Filter: filter, Positions: tokens, Consistency: consistency})
+		result, err := t.stub.Count(ctx, &veclogv1.CountRequest{
+			Collection: collection, ExpectedId: id, Filter: filter, Text: request.formatText(), TextOperator: request.formatTextOperator(), Positions: tokens, Consistency: consistency,
+		})
 		return Response{Token: result.GetPosition(), RowCount: int(result.GetRowCount())}, err
 	case ResolveAlias:
 		result, err := t.stub.Count(ctx, &veclogv1.CountRequest{Collection: collection, Positions: tokens})
@@ -142,6 +144,7 @@ func buildSearchMessage(search *Request) *veclogv1.SearchRequest {
 	message := &veclogv1.SearchRequest{
 		Vector: search.Vector, TopK: new(uint32(search.TopK)), Filter: search.Filter.formatExpression(), MaxDistance: search.MaxDistance,
 		Exact: search.IsExact, Offset: uint32(search.Offset), PageToken: search.PageToken, GroupBy: search.GroupBy,
+		Text: search.formatText(), TextOperator: search.formatTextOperator(),
 	}
 	if search.GroupBy != "" {
 		message.GroupSize = new(uint32(search.GroupSize))
@@ -152,6 +155,9 @@ func buildSearchMessage(search *Request) *veclogv1.SearchRequest {
 func convertSearchResponse(result *veclogv1.SearchResponse) Response {
 	response := Response{Token: result.GetPosition(), IsApproximate: !result.GetExact(), NextPageToken: result.GetNextPageToken()}
 	for _, hit := range result.GetHits() {
+		if hit.Score != nil {
+			hit.Distance = -float32(*hit.Score)
+		}
 		response.Rows = append(response.Rows, Row{Key: hit.Key, Attributes: parseAttributes(hit.Attributes.AsMap()), Distance: hit.Distance})
 	}
 	return response

@@ -56,6 +56,9 @@ func (w *worker) sendCalls(ctx context.Context) {
 	if w.endpoints[0].name == "grpc" {
 		operations = append(operations, slices.Repeat([]Operation{Export, ListShards}, 5)...)
 	}
+	if w.sendsText() {
+		operations = append(operations, slices.Repeat([]Operation{TextSearch}, 60)...)
+	}
 	if w.recorder.config.HasCatalogue {
 		operations = append(operations, w.listCatalogueOperations()...)
 	}
@@ -70,7 +73,7 @@ func (w *worker) sendCalls(ctx context.Context) {
 			w.sendFilterDelete(request)
 		case request.Operation == Scan:
 			w.sendScan(ctx, request)
-		case request.Operation == Search:
+		case request.Operation == Search || request.Operation == TextSearch:
 			w.sendSearchPages(request)
 		default:
 			w.sendRequest(request)
@@ -121,7 +124,11 @@ func (w *worker) sendWrite(request Request) {
 	if response.Failure == nil && request.Operation == Insert && w.drawChance(30) {
 		search := w.generateRequest(Search)
 		search.Vector, search.Tokens = generateVector(request.Keys[0], request.Version), []string{response.Token}
-		w.sendRequest(search)
+		if w.sendRequest(search); w.sendsText() {
+			search = w.generateRequest(TextSearch)
+			search.Words, search.Tokens = generateTitle(request.Version), []string{response.Token}
+			w.sendRequest(search)
+		}
 	}
 }
 
@@ -159,6 +166,9 @@ func (w *worker) generateRequest(operation Operation) Request {
 	if w.recorder.config.HasCatalogue {
 		w.setCatalogueFields(&request)
 	}
+	if w.sendsText() && (operation == TextSearch || operation == Count && w.drawChance(70)) {
+		w.setTextFields(&request)
+	}
 	return request
 }
 
@@ -168,6 +178,7 @@ func (w *worker) generatePlainRequest(operation Operation) Request {
 	case Insert, Update, Delete:
 		request.Keys, request.Version = w.generateKeys(), int(w.recorder.lastVersion.Add(1))
 		request.HasNullElement = operation == Insert && !w.recorder.config.IsUpgrade
+		request.HasTitle = operation == Insert && w.recorder.config.HasText
 		if w.isRaw() {
 			request.RequestID = fmt.Sprint("write-", request.Version)
 		} else {

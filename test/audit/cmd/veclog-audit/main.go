@@ -23,6 +23,7 @@ func main() {
 	pflag.StringSliceVar(&config.HTTPAddresses, "http-address", nil, "HTTP addresses of the gateways")
 	pflag.StringVar(&config.Python, "python", "", "Python interpreter that can import veclog")
 	pflag.StringVar(&config.ObjectStore, "object-store", "", "URL of the cluster's object store, to read flushed rows from")
+	pflag.BoolVar(&config.HasText, "text", false, "give the collection a text index, and add keyword reads")
 	pflag.BoolVar(&config.HasIndex, "index", false, "give the collection an index; query nodes need --index-training-rows below 500")
 	pflag.BoolVar(&config.HasCatalogue, "catalogue", false, "add updates, conditions, deletes by filter, scans, result pages, aliases and snapshots, and end with a drop and an undrop")
 	pflag.StringVar(&config.Binary, "veclog", "", "path of the veclog command, with which --catalogue also backs up the whole cluster and restores its collection")
