@@ -403,7 +403,8 @@ func TestCatalogueLoadUnderFaults(t *testing.T) {
 		start := background.GetStatistics()
 		harness.WaitUntil(t, "catalogue requests succeed", func() bool {
 			current := background.GetStatistics()
-			return current.UpdateCount >= start.UpdateCount+20 && current.ScanCount >= start.ScanCount+2 && current.CatalogueStepCount >= start.CatalogueStepCount+40
+			return current.UpdateCount >= start.UpdateCount+20 && current.ScanCount >= start.ScanCount+2 &&
+				current.OrderedScanCount >= start.OrderedScanCount+2 && current.CatalogueStepCount >= start.CatalogueStepCount+40
 		})
 	}
 	for _, node := range []string{"log-0", "query-0", "gateway-0", "log-1", "log-2"} {

@@ -21,6 +21,15 @@ func TestScanCountAndUpdateChecksDetectWrongAnswers(t *testing.T) {
 		// excluding is a filter that the current row fails.
 		excluding Filter
 	}
+	// k0 has version 3, and had version 1.
+	getCategory := func(h history) string { return h.checker.computeCategory(versionID{0, 3}) }
+	newPage := func(h history, isLast bool, rows ...Row) OrderedPage {
+		page := OrderedPage{IsLast: isLast}
+		for _, row := range rows {
+			page.Rows = append(page.Rows, OrderedRow{row, h.checker.computeRank(versionID{0, 3})})
+		}
+		return page
+	}
 	for name, test := range map[string]struct {
 		expected Kind
 		check    func(history)
@@ -31,6 +40,21 @@ func TestScanCountAndUpdateChecksDetectWrongAnswers(t *testing.T) {
 			h.CheckFilteredCount(Filter{EndRank: RankCount}, 1)
 			h.CheckFilteredCount(h.excluding, 0)
 			h.CheckUpdate([]uint64{1, 0, 1}, []string{"k1", "k1"})
+			h.CheckFacet(Filter{}, 1, []FacetValue{{getCategory(h), 1}})
+			h.CheckFacet(h.excluding, 0, nil)
+			first := newPage(h, false, h.current)
+			h.CheckOrderedPage(first)
+			h.CheckOrderedPage(OrderedPage{Start: &first.Rows[0], IsLast: true})
+		}},
+		"omitted facet value":   {WrongCount, func(h history) { h.CheckFacet(Filter{}, 0, nil) }},
+		"facet ignores filter":  {WrongCount, func(h history) { h.CheckFacet(h.excluding, 1, []FacetValue{{getCategory(h), 1}}) }},
+		"facet of another view": {WrongCount, func(h history) { h.CheckFacet(Filter{}, 2, []FacetValue{{getCategory(h), 1}}) }},
+		"omitted ordered row":   {MissingRow, func(h history) { h.CheckOrderedPage(newPage(h, true)) }},
+		"replaced ordered row":  {WrongVersion, func(h history) { h.CheckOrderedPage(newPage(h, true, h.replaced)) }},
+		"row of an earlier page": {WrongOrder, func(h history) {
+			page := newPage(h, true, h.current)
+			page.Start = &page.Rows[0]
+			h.CheckOrderedPage(page)
 		}},
 		"omitted row":           {MissingRow, func(h history) { h.CheckScan(Filter{}, nil) }},
 		"repeated row":          {DuplicateKey, func(h history) { h.CheckScan(Filter{}, []Row{h.current, h.current}) }},

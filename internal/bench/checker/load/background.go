@@ -50,6 +50,8 @@ type Statistics struct {
 	ApproximateSearchCount int
 	// UpdateCount, ScanCount and CatalogueStepCount count what Config.CatalogueCollection adds.
 	UpdateCount, ScanCount, CatalogueStepCount int
+	// OrderedScanCount counts the scans that a facet and an ordered scan have followed. Those need rows with attributes.
+	OrderedScanCount int
 	// UndeclaredRequestCount counts the requests to Config.DeclaredCollection.
 	UndeclaredRequestCount int
 	// VersionStepCount counts the steps on Config.VersionedCollection.
@@ -153,7 +155,7 @@ func (b *Background) sendUpdate(ctx context.Context, random *rand.Rand) {
 	})
 }
 
-// sendScan runs one scan of several pages and one count by filter, and then pauses for as long as they took.
+// sendScan runs one scan of several pages, one count by filter, a facet and an ordered scan, and then pauses for as long as they took.
 func (b *Background) sendScan(ctx context.Context, random *rand.Rand) {
 	startTime, consistency := time.Now(), chooseConsistency(random)
 	var filter checker.Filter
@@ -162,6 +164,15 @@ func (b *Background) sendScan(ctx context.Context, random *rand.Rand) {
 	}
 	limit := 1 + int(filter.GetSelectivity()*float64(b.session.GetKeyCount()))/(2+random.IntN(20))
 	err := cmp.Or(b.session.Scan(ctx, filter, min(limit, client.MaxRowCount), consistency), b.session.CountByFilter(ctx, filter, consistency))
+	if err == nil && b.session.HasAttributes() {
+		const pageCount = 3
+		err = cmp.Or(b.session.CountFacet(ctx, filter, consistency), b.session.ScanInOrder(ctx, filter, random.IntN(2) == 0, 1+random.IntN(100), pageCount, consistency))
+		if err == nil {
+			b.updateStatistics(ctx, nil, func(statistics *Statistics) { statistics.OrderedScanCount++ })
+		} else if isUnsupported(err) {
+			err = nil
+		}
+	}
 	if b.recordRead(ctx, err); err == nil {
 		b.updateStatistics(ctx, nil, func(statistics *Statistics) { statistics.ScanCount++ })
 		_ = wait.Sleep(ctx, min(time.Since(startTime), time.Second)) // runWorker notices the end of ctx.
