@@ -1,16 +1,36 @@
-"""Uploads, result pages, takedowns and a model switch in an image marketplace. Start a cluster with `make run`."""
+"""The backend of an image marketplace: uploads, takedowns, its search page and a model switch.
+
+Start a cluster with `make run`.
+"""
 
 import argparse
+import json
+import time
 import uuid
+from collections.abc import Mapping
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from typing import Literal
 
 import numpy as np
+from numpy.typing import NDArray
 
 import veclog
 
 PHOTO_COUNT = 5000
 DIMENSION = 768
 NEAR_DUPLICATE_DISTANCE = 0.05
-ATTRIBUTE_TYPES = {"licence": "string", "contributor": "string", "revision": "integer", "shoot": "integer"}
+PAGE_SIZE = 2
+ATTRIBUTE_TYPES = {
+    "title": "string",
+    "keywords": "list<string>",
+    "licence": "string",
+    "contributor": "string",
+    "revision": "integer",
+    "shoot": "integer",
+    "sales": "integer",
+    "created": "timestamp",
+}
 
 
 def run_example(client: veclog.Client, collection: str) -> None:
@@ -55,21 +75,94 @@ def run_example(client: veclog.Client, collection: str) -> None:
     print(f"The takedown of c-17 deleted {client.delete(collection, filter=by_contributor).deleted_count} photos.")
 
 
-def show_result_pages(client: veclog.Client, collection: str) -> None:
-    # Four shoots of 50 similar photos each, at increasing distances from the query.
-    query, direction = np.eye(2, DIMENSION)
-    keys = [f"shoot-{shoot}-{frame}" for shoot in range(4) for frame in range(50)]
-    embeddings = query + np.outer(np.arange(len(keys)) / 200, direction)
-    client.insert(collection, keys, embeddings, [{"shoot": index // 50} for index in range(len(keys))])
+@dataclass(frozen=True)
+class SearchPage:
+    """All that the site needs to render one page of results and its sidebar."""
 
-    print("The nearest photos:", client.search(collection, query, top_k=3).keys)
-    page_token = None
-    for page_index in range(2):
-        page = client.search(collection, query, top_k=2, group_by="shoot", offset=2 * page_index, page_token=page_token)
-        page_token = page.next_page_token
-        print(f"Page {page_index + 1}, with one photo of each shoot:", page.keys)
-    related = client.batch_search(collection, [{"key": key} for key in page.keys], top_k=2, group_by="shoot")
-    print("Related photos for each hit, in one call:", [result.keys[1] for result in related])
+    hits: veclog.SearchResult
+    # The number of photos with the words, and the values of the sidebar among them.
+    sidebar: veclog.CountResult
+    # For each hit, the most similar photo of another shoot.
+    related_keys: list[str]
+
+
+def build_filter(selections: Mapping[str, str]) -> str:
+    """Return the filter for the values that the user has selected in the sidebar. JSON quoting is also valid CEL."""
+    tests = []
+    for name, value in selections.items():
+        literal = json.dumps(value, ensure_ascii=False)
+        tests.append(
+            {"licence": f"attributes.licence == {literal}", "keywords": f"{literal} in attributes.keywords"}[name]
+        )
+    return " && ".join(tests)
+
+
+def load_search_page(
+    client: veclog.Client,
+    collection: str,
+    text: str,
+    *,
+    selections: Mapping[str, str] | None = None,
+    embedding: NDArray[np.float64] | None = None,
+    sort: Literal["relevance", "popular"] = "relevance",
+    page_index: int = 0,
+    page_token: str | None = None,
+) -> SearchPage:
+    """Serve one request of the search page. embedding is that of text, from the model that has embedded the photos."""
+    condition = build_filter(selections or {})
+    hits = client.search(
+        collection,
+        embedding,
+        text=text,
+        filter=condition,
+        rank_by="text_score * log(2.0 + attributes.sales)" if sort == "popular" else None,
+        group_by="shoot",
+        top_k=PAGE_SIZE,
+        offset=PAGE_SIZE * page_index,
+        page_token=page_token,
+        output_attributes=["title", "shoot"],
+    )
+    sidebar = client.count(collection, text=text, filter=condition, facets=["licence", "keywords"], facet_limit=3)
+    searches: list[veclog.Search] = [
+        {"key": hit.key, "filter": f"attributes.shoot != {hit.attributes['shoot']}"} for hit in hits
+    ]
+    related = client.batch_search(collection, searches, top_k=1) if searches else []
+    return SearchPage(hits, sidebar, [key for result in related for key in result.keys])
+
+
+def show_search_page(client: veclog.Client, collection: str) -> None:
+    # Four shoots of 50 similar photos each, at increasing distances from the embedding of the query.
+    query, direction = np.eye(2, DIMENSION)
+    titles = ["Cyclist at dawn", "Red bicycle by a canal", "Bicycles on a street in a café district", "Red car"]
+    keys = [f"shoot-{shoot}-{frame}" for shoot in range(len(titles)) for frame in range(50)]
+    details = [
+        {
+            "shoot": index // 50,
+            "title": titles[index // 50],
+            "keywords": ["outdoor", "city" if index >= 50 else "sport"],
+            "licence": "commercial" if index % 5 == 0 else "editorial",
+            "contributor": "c-cycling",
+            "sales": 900 if index == 120 else index % 7,
+            "created": datetime(2026, 1, 1, tzinfo=UTC) + timedelta(hours=index),
+        }
+        for index in range(len(keys))
+    ]
+    client.insert(collection, keys, query + np.outer(np.arange(len(keys)) / 200, direction), details)
+
+    first = load_search_page(client, collection, "red bicycle", embedding=query)
+    print(f"{first.sidebar.row_count} photos match. Page 1, with one photo of each shoot:", first.hits.keys)
+    for name, values in first.sidebar.facets.items():
+        print(f"  {name}:", ", ".join(f"{value} ({row_count})" for value, row_count in values))
+    print("  Related photos for each hit:", first.related_keys)
+    token = first.hits.next_page_token
+    second = load_search_page(client, collection, "red bicycle", embedding=query, page_index=1, page_token=token)
+    print("Page 2:", second.hits.keys)
+    popular = load_search_page(client, collection, "bicycle", selections={"licence": "commercial"}, sort="popular")
+    print("Popular bicycles with a commercial licence:", popular.hits.keys)
+
+    by_contributor = 'attributes.contributor == "c-cycling"'
+    newest = client.scan(collection, filter=by_contributor, order_by="created", descending=True, limit=PAGE_SIZE)
+    print("The contributor's newest photos:", newest.keys)
 
     try:
         client.search(collection, query, filter='attributes.license == "editorial"')
@@ -98,11 +191,14 @@ def main() -> None:
             client.create_collection(
                 name, dimension=dimension, metric="cosine", shard_count=8, attribute_types=ATTRIBUTE_TYPES
             )
+            client.create_text_index(name, ["title", "keywords"])
+            while client.describe_text_index(name).state != "ready":
+                time.sleep(0.1)
         try:
             # The application uses only the alias.
             client.set_alias(alias, f"{alias}-v1")
             run_example(client, alias)
-            show_result_pages(client, alias)
+            show_search_page(client, alias)
             switch_model(client, alias, f"{alias}-v2")
         finally:
             client.delete_alias(alias)

@@ -1,8 +1,11 @@
 """Facets, ordered scans and rankings on a real cluster."""
 
+import time
 import uuid
 
 import numpy as np
+import pytest
+from conftest import TIMEOUT_SECONDS
 
 import veclog
 
@@ -42,3 +45,26 @@ def test_scan_in_order(client: veclog.Client, collection: str) -> None:
     assert first.attributes == [{"title": "C"}, {"title": "A"}]
     rest = client.scan(collection, order_by="rating", descending=True, cursor=first.next_cursor, output_attributes=[])
     assert (rest.keys, rest.attributes) == (["d", "b"], [{}, {}])
+
+
+def test_text_and_rankings(client: veclog.Client, collection: str) -> None:
+    rows: list[dict[str, object]] = [{"title": "red bicycles", "sales": 4}, {"title": "a bicycle"}, {"sales": 9}]
+    client.insert(collection, list("abc"), [[2, 0], [1, 0], [0, 0]], rows)
+    index = client.create_text_index(collection, ["title"])
+    assert (index.attributes, index.language) == (("title",), "english")
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while client.describe_text_index(collection).state != "ready":
+        assert time.monotonic() < deadline, "the text index did not become ready"
+        time.sleep(0.05)
+
+    assert client.search(collection, text="red bicycle", text_operator="and").keys == ["a"]
+    assert client.count(collection, text="bicycle", facets=["sales"]).facets == {"sales": [(4, 1)]}
+    hybrid, ranked, plain = client.batch_search(
+        collection, [{"key": "c", "text": "red"}, {"key": "c", "rank_by": "sqrt(attributes.sales)"}, {"key": "c"}]
+    )
+    assert (hybrid.keys, ranked.keys, plain.scores) == (list("acb"), list("cab"), None)
+    np.testing.assert_equal(hybrid.scores, [1 / 63 + 1 / 61, 1 / 61, 1 / 62])
+    np.testing.assert_equal(ranked.scores, [3, 2, np.nan])
+    client.drop_text_index(collection)
+    with pytest.raises(veclog.NotFoundError):
+        client.describe_text_index(collection)

@@ -45,6 +45,8 @@ from ._types import (
     Shard,
     Snapshot,
     SnapshotSchedule,
+    TextIndex,
+    TextLanguage,
     TextOperator,
     VectorType,
     WriteResult,
@@ -279,6 +281,27 @@ class AsyncClient:
     async def drop_index(self, collection: str) -> None:
         """Remove a collection's index, which makes its searches exact. Dropping a missing index succeeds."""
         await self._change_catalog("DropIndex", api.DropIndexRequest(collection=collection), api.DropIndexResponse)
+
+    async def create_text_index(
+        self, collection: str, attributes: Iterable[str], *, language: TextLanguage = "english"
+    ) -> TextIndex:
+        """Index the words of attributes, which are strings or lists of strings, and return at once.
+
+        A search or count with a text fails until the index's state is "ready". "english" stems words.
+        """
+        names = conversion.convert_strings("attributes", attributes)
+        request = api.CreateTextIndexRequest(collection=collection, attributes=names, language=language)
+        return conversion.decode_text_index(await self._change_catalog("CreateTextIndex", request, api.TextIndex))
+
+    async def describe_text_index(self, collection: str) -> TextIndex:
+        """Return the state of a collection's text index, or raise NotFoundError if it has none."""
+        request = api.DescribeTextIndexRequest(collection=collection)
+        return conversion.decode_text_index(await self._call_method("DescribeTextIndex", request, api.TextIndex))
+
+    async def drop_text_index(self, collection: str) -> None:
+        """Remove a collection's text index. Dropping a missing one succeeds."""
+        request = api.DropTextIndexRequest(collection=collection)
+        await self._change_catalog("DropTextIndex", request, api.DropTextIndexResponse)
 
     async def insert(
         self,

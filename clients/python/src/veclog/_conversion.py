@@ -5,7 +5,7 @@ import operator
 import reprlib
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC
-from typing import SupportsIndex, TypeVar, cast
+from typing import Literal, SupportsIndex, TypeVar, cast
 
 import numpy as np
 from google.protobuf.any_pb2 import Any
@@ -14,7 +14,18 @@ from numpy.typing import ArrayLike, NDArray
 from . import veclog_pb2 as api
 from ._attributes import encode_attributes
 from ._errors import InvalidArgumentError
-from ._types import Collection, Index, IndexState, Metric, RecallMeasurement, Snapshot, SnapshotKind, VectorType
+from ._types import (
+    Collection,
+    Index,
+    IndexState,
+    Metric,
+    RecallMeasurement,
+    Snapshot,
+    SnapshotKind,
+    TextIndex,
+    TextLanguage,
+    VectorType,
+)
 from ._vectors import WIRE_FLOAT
 
 RowRequest = TypeVar("RowRequest", api.InsertRequest, api.UpdateRequest)
@@ -182,4 +193,15 @@ def decode_index(message: api.Index) -> Index:
             kind: RecallMeasurement(value.recall, value.target_recall, value.sample_count, value.is_below_target)
             for kind, value in message.recall_by_kind.items()
         },
+    )
+
+
+def decode_text_index(message: api.TextIndex) -> TextIndex:
+    """Decode the state of a text index."""
+    return TextIndex(
+        state=cast(Literal["building", "ready"], message.state),
+        attributes=tuple(message.attributes),
+        language=cast(TextLanguage, message.language),
+        progress=message.progress,
+        error=message.error,
     )

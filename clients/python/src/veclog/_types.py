@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 Metric = Literal["l2", "cosine", "dot"]
 VectorType = Literal["float32", "float16", "bfloat16", "int8"]
 Consistency = Literal["bounded", "strong"]
+TextLanguage = Literal["english", "none"]
 TextOperator = Literal["or", "and"]
 IndexState = Literal["untrained", "building", "ready", "unknown"]
 SnapshotKind = Literal["manual", "scheduled", "drop"]
@@ -59,6 +60,17 @@ class Index:
     recall_by_kind: Mapping[str, RecallMeasurement] = field(default_factory=dict, hash=False)
     # The number of live rows at which the index is first trained, or 0 if no query node reports it.
     training_row_count: int = 0
+
+
+@dataclass(frozen=True)
+class TextIndex:
+    """The text index of a collection. `progress` is the share of the shards that have it."""
+
+    state: Literal["building", "ready"]
+    attributes: tuple[str, ...]
+    language: TextLanguage
+    progress: float
+    error: str
 
 
 @dataclass(frozen=True)
