@@ -71,13 +71,14 @@ func TestDocumentedExamples(t *testing.T) {
 	t.Parallel()
 	sampleOutput, addresses := startSampleCluster(t)
 	require.Regexp(t, `ATTRIBUTES\ntomato +27 `, sampleOutput)
+	require.Regexp(t, `SCORE +DISTANCE +ATTRIBUTES\ntomato `, sampleOutput)
 	require.Regexp(t, `has trained itself(.|\n)*ATTRIBUTES\n#fa6645 +5 `, sampleOutput)
 
 	for name, example := range map[string]struct{ script, expectedOutput string }{
 		"sample":      {selectClientCommands(sampleOutput), `"key": ?"teal"`},
 		"readme":      {selectClientCommands(readCodeBlocks(t, "README.md", "sh")), ""},
 		"api":         {selectClientCommands(readCodeBlocks(t, "docs/api.md", "sh")), `"hits"`},
-		"tutorial":    {readCodeBlocks(t, "docs/tutorial.md", "sh"), `(?s)Imported 3 rows.*ATTRIBUTES\nbeach .*ATTRIBUTES\nharbor .*untrained.*ready.*"hits": ?\[\{"key": ?"forest"`},
+		"tutorial":    {readCodeBlocks(t, "docs/tutorial.md", "sh"), `(?s)Imported 3 rows.*ATTRIBUTES\nbeach .*ATTRIBUTES\nharbor .*untrained.*ready.*SCORE.*\nharbor .*"commercial" +2.*"hits": ?\[\{"key": ?"forest"`},
 		"integrating": {readCodeBlocks(t, "docs/integrating.md", "sh"), `"skipped_keys": ?\["absent"\](.|\n)*"skipped_keys": ?\["a"\](.|\n)*"row_count": ?"2"(.|\n)*"deleted_count": ?"1"`},
 		"changes":     {readCodeBlocks(t, "docs/changes.md", "sh"), `"skipped_keys": ?\["a"\]`},
 		"backups":     {readCodeBlocks(t, "docs/backups.md", "sh"), `(?s)colors-old +21\d .*is complete and verified.*colors-copy +21\d `},

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 )
 
 // The sample stores RGB colors, so that a user can verify the search results and type a query.
@@ -20,12 +22,13 @@ Try these in another terminal:
 
   curl -s %[1]s/insert -H 'Content-Type: application/json' -d '{"rows": [{"key": "teal", "vector": [0, 128, 128]}]}'
   curl -s %[1]s/search -H 'Content-Type: application/json' -d '{"vector": [0, 120, 130], "top_k": 3, "consistency": "strong"}'
+  curl -s %[1]s/search -H 'Content-Type: application/json' -d '{"vector": [0, 120, 130], "text": "dark green", "top_k": 3}'
   curl -s %[1]s/delete -H 'Content-Type: application/json' -d '{"keys": ["teal"]}'
   curl -s %[1]s/shards
 
 `
 
-// runSample loads the sample collection, shows an insert found by a search, prints commands to try, and then shows an index.
+// runSample loads the sample collection, shows an insert found by its vector and by its words, prints commands to try, and then shows an index.
 func runSample(ctx context.Context, writer io.Writer, grpcAddress, httpAddress string) error {
 	c, err := client.New(client.Config{Addresses: []string{grpcAddress}})
 	if err != nil {
@@ -35,12 +38,18 @@ func runSample(ctx context.Context, writer io.Writer, grpcAddress, httpAddress s
 	if _, err := c.CreateCollection(ctx, sampleCollection); err != nil {
 		return fmt.Errorf("create the sample collection: %w", err)
 	}
-	rows := generateColors(webSafeLevelCount, map[string]any{"palette": "web-safe"})
+	if err := createSampleTextIndex(ctx, c); err != nil {
+		return fmt.Errorf("create the text index of the sample collection: %w", err)
+	}
+	rows := generateColors(webSafeLevelCount)
+	for index, row := range rows {
+		rows[index].Attributes = map[string]any{"palette": "web-safe", "name": nameColor(row.Vector)}
+	}
 	if _, err := c.Insert(ctx, sampleCollection.Name, rows); err != nil {
 		return fmt.Errorf("load the sample collection: %w", err)
 	}
 
-	row := client.Row{Key: "tomato", Vector: []float32{255, 99, 71}, Attributes: map[string]any{"palette": "css"}}
+	row := client.Row{Key: "tomato", Vector: []float32{255, 99, 71}, Attributes: map[string]any{"palette": "css", "name": "tomato red"}}
 	query := client.Query{Vector: []float32{250, 100, 70}, TopK: 3}
 	startTime := time.Now()
 	if _, err := c.Insert(ctx, sampleCollection.Name, []client.Row{row}); err != nil {
@@ -60,6 +69,14 @@ func runSample(ctx context.Context, writer io.Writer, grpcAddress, httpAddress s
 	if err := printHits(&printer{writer: &text}, result); err != nil {
 		return err
 	}
+	textQuery := client.Query{Text: "Red tomatoes", TopK: 3}
+	if result, err = c.Search(ctx, sampleCollection.Name, textQuery); err != nil {
+		return fmt.Errorf("search the sample collection by text: %w", err)
+	}
+	fmt.Fprintf(&text, "\nSearched their names for %q:\n\n", textQuery.Text)
+	if err := printHits(&printer{writer: &text}, result); err != nil {
+		return err
+	}
 	fmt.Fprintf(&text, sampleCommands, "http://"+httpAddress+"/v1/collections/"+sampleCollection.Name)
 	if _, err = io.WriteString(writer, text.String()); err != nil {
 		return err
@@ -67,16 +84,45 @@ func runSample(ctx context.Context, writer io.Writer, grpcAddress, httpAddress s
 	return runIndexSample(ctx, writer, c)
 }
 
+// createSampleTextIndex returns once the index of the colors' names is ready.
+func createSampleTextIndex(ctx context.Context, c *client.Client) error {
+	index, err := c.CreateTextIndex(ctx, sampleCollection.Name, client.TextIndexOptions{Attributes: []string{"name"}})
+	for err == nil && index.State != client.IndexReady {
+		if err = wait.Sleep(ctx, indexPollInterval); err == nil {
+			index, err = c.DescribeTextIndex(ctx, sampleCollection.Name)
+		}
+	}
+	return err
+}
+
+// nameColor returns a name such as "dark cyan". The hue is that of the channels that are nearly the brightest.
+func nameColor(channels []float32) string {
+	hueIndex := 0
+	for index, level := range channels {
+		if level >= 0.75*slices.Max(channels) {
+			hueIndex |= 1 << index
+		}
+	}
+	hue := [...]string{1: "red", "green", "yellow", "blue", "magenta", "cyan", "gray"}[hueIndex]
+	switch {
+	case slices.Max(channels) < 128:
+		return "dark " + hue
+	case slices.Min(channels) >= 128:
+		return "light " + hue
+	default:
+		return hue
+	}
+}
+
 // generateColors returns the colors with levelCount evenly spaced levels in each channel.
-func generateColors(levelCount int, attributes map[string]any) []client.Row {
+func generateColors(levelCount int) []client.Row {
 	getLevel := func(index int) int { return index % levelCount * 255 / (levelCount - 1) }
 	rows := make([]client.Row, levelCount*levelCount*levelCount)
 	for index := range rows {
 		red, green, blue := getLevel(index/levelCount/levelCount), getLevel(index/levelCount), getLevel(index)
 		rows[index] = client.Row{
-			Key:        fmt.Sprintf("#%02x%02x%02x", red, green, blue),
-			Vector:     []float32{float32(red), float32(green), float32(blue)},
-			Attributes: attributes,
+			Key:    fmt.Sprintf("#%02x%02x%02x", red, green, blue),
+			Vector: []float32{float32(red), float32(green), float32(blue)},
 		}
 	}
 	return rows

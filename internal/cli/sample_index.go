@@ -22,7 +22,7 @@ const (
 
 // runIndexSample loads a collection with an index, and shows a search of it once the index is ready.
 func runIndexSample(ctx context.Context, writer io.Writer, c *client.Client) error {
-	name, rows := indexedSampleCollection.Name, generateColors(indexedSampleLevelCount, nil)
+	name, rows := indexedSampleCollection.Name, generateColors(indexedSampleLevelCount)
 	fmt.Fprintf(writer, "Meanwhile, %d colors are loaded into the collection %q, which has an index.\n", len(rows), name)
 	if _, err := c.CreateCollection(ctx, indexedSampleCollection); err != nil {
 		return fmt.Errorf("create the collection %q: %w", name, err)
