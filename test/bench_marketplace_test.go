@@ -89,3 +89,11 @@ func TestRecallBenchHasCellsForKeywordsAndTextQueries(t *testing.T) {
 	require.Len(t, report.RecallCells, 6)
 	require.Equal(t, "real/text/unfiltered/top-10", report.RecallCells[5].Name)
 }
+
+func TestMarketplaceBenchFindsItsProbesByKeywords(t *testing.T) {
+	t.Parallel()
+	harness.ReserveCores(t)
+	report, _, err := runBench(t, "marketplace --text-index --dimension 16 --preload-rows 1000 --duration 2s"+lightBenchLoad+smallIndexedCluster)
+	require.NoError(t, err)
+	require.Greater(t, int(report.FindableLatency.Count), report.FindableMissCount)
+}

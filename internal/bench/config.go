@@ -29,6 +29,7 @@ type Config struct {
 	withheldTopic                                     *vectorset.Set
 	WithholdsTopic, hasSubjects, hasTerms             bool
 	HasAttributes, HasIndex, HasShoots, WritesNewKeys bool
+	HasTextIndex                                      bool
 	HasColdFilters                                    bool
 	earlyFilterKinds                                  []string
 

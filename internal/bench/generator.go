@@ -279,12 +279,19 @@ func (g *generator) runProbe(ctx context.Context, scheduledAt time.Time) error {
 		return hit.Key == write.Keys[0] && math.Abs(float64(hit.Distance)-selfDistance) <= g.session.GetTolerance()
 	}
 	for {
-		isFound := false
-		err := g.session.Search(ctx, query, load.Bounded, func(result checker.Result) {
-			if isFound = slices.ContainsFunc(result.Hits, isProbeRow); isFound {
+		var isFound bool
+		var err error
+		recordResult := func(hasRow bool) {
+			if isFound = hasRow; isFound {
 				g.findable.recordLatency(time.Since(scheduledAt))
 			}
-		})
+		}
+		if g.config.HasTextIndex {
+			isFound, err = g.session.IsFoundByKeywords(ctx, write, query.Vector)
+			recordResult(isFound)
+		} else {
+			err = g.session.Search(ctx, query, load.Bounded, func(result checker.Result) { recordResult(slices.ContainsFunc(result.Hits, isProbeRow)) })
+		}
 		delay := probeRetryDelay
 		if failure, _ := errors.AsType[*client.Error](err); failure != nil && failure.Code == codes.ResourceExhausted {
 			delay = max(delay, failure.RetryDelay)

@@ -16,6 +16,7 @@ func (c *Config) registerProductionFlags(flags *pflag.FlagSet) {
 	c.registerPhaseFlags(flags)
 	flags.BoolVar(&c.WritesNewKeys, "new-keys", c.WritesNewKeys, "insert new keys, so that the collection grows, instead of overwriting the preloaded ones in turn")
 	flags.BoolVar(&c.HasColdFilters, "cold-filters", false, "send the first filter after the preload, so that the measurement includes the build of the term index")
+	flags.BoolVar(&c.HasTextIndex, "text-index", false, "give the rows 40 keywords and the collection a text index of them, and make the probes search by keywords")
 	flags.StringArrayVar(&c.Phases, "phase", nil,
 		"flags of one measurement, such as '--rows-per-s 0 --find-capacity'; repeat it for several measurements after one preload")
 }

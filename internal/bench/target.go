@@ -80,6 +80,11 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 			return nil, err
 		}
 	}
+	if config.HasTextIndex {
+		if err := t.createTextIndex(ctx); err != nil {
+			return nil, fmt.Errorf("create text index: %w", err)
+		}
+	}
 	if err := t.sendEarlyFilters(ctx, config); err != nil {
 		return nil, err
 	}
@@ -102,7 +107,7 @@ func (c Config) getModelConfig() checker.Config {
 		source = synthetic.New(c.Seed, c.Dimension).SelectTopic(0)
 	}
 	return checker.Config{
-		Source: source, HasAttributes: c.HasAttributes, HasSubjects: c.hasSubjects, HasTerms: c.hasTerms, HasShoots: c.HasShoots,
+		Source: source, HasAttributes: c.HasAttributes || c.HasTextIndex, HasSubjects: c.hasSubjects, HasTerms: c.hasTerms || c.HasTextIndex, HasShoots: c.HasShoots,
 		Seed: c.Seed, Dimension: c.Dimension, ShardCount: c.ShardCount, Metric: c.Metric, VectorType: c.VectorType.String(), KeyPrefix: "image-",
 		MinRank: int(c.FilteredOutFraction * checker.RankCount),
 	}
