@@ -39,7 +39,9 @@ from ._types import (
     TextLanguage,
     TextOperator,
     VectorType,
+    WriteMode,
     WriteResult,
+    WriteState,
 )
 
 __all__ = [
@@ -81,5 +83,7 @@ __all__ = [
     "UnavailableError",
     "VeclogError",
     "VectorType",
+    "WriteMode",
     "WriteResult",
+    "WriteState",
 ]

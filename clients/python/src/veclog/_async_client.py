@@ -18,6 +18,7 @@ from . import _conversion as conversion
 from . import veclog_pb2 as api
 from ._attributes import decode_attributes
 from ._changes import ChangeOptions, ChangePage, build_changes_request, decode_changes
+from ._conversion import decode_write_state
 from ._count import decode_count_result
 from ._errors import InvalidArgumentError, NotFoundError, VeclogError, convert_encoding_errors
 from ._integers import IntegerDeclarations, convert_integers
@@ -50,6 +51,7 @@ from ._types import (
     TextOperator,
     VectorType,
     WriteResult,
+    WriteState,
 )
 from ._vectors import encode_packed_vectors, extract_vectors
 from ._writer import Writer
@@ -248,6 +250,16 @@ class AsyncClient:
             request.schedule.interval.FromTimedelta(timedelta(seconds=schedule.interval_seconds))
             request.schedule.retention.FromTimedelta(timedelta(seconds=schedule.retention_seconds))
         await self._change_catalog("SetSnapshotSchedule", request, api.SetSnapshotScheduleResponse)
+
+    async def promote_collection(self, name: str, *, force: bool = False) -> WriteState:
+        """Make a standby or fenced collection writable, which stops its mirror. A retired one needs `force`."""
+        request = api.SetWriteStateRequest(collection=name, mode="writable", force=force)
+        return decode_write_state(await self._change_catalog("SetWriteState", request, api.WriteState))
+
+    async def demote_collection(self, name: str) -> WriteState:
+        """Make a collection a standby. It refuses all writes, and the next mirror into it replaces its rows."""
+        request = api.SetWriteStateRequest(collection=name, mode="standby")
+        return decode_write_state(await self._change_catalog("SetWriteState", request, api.WriteState))
 
     async def set_alias(self, alias: str, collection: str) -> Alias:
         """Create an alias or switch it to another collection. Calls that start after it returns use that collection."""

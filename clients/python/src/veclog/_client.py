@@ -81,6 +81,8 @@ class Client:
     restore_snapshot = _make_blocking(AsyncClient.restore_snapshot)
     get_snapshot_schedule = _make_blocking(AsyncClient.get_snapshot_schedule)
     set_snapshot_schedule = _make_blocking(AsyncClient.set_snapshot_schedule)
+    promote_collection = _make_blocking(AsyncClient.promote_collection)
+    demote_collection = _make_blocking(AsyncClient.demote_collection)
     set_alias = _make_blocking(AsyncClient.set_alias)
     list_aliases = _make_blocking(AsyncClient.list_aliases)
     delete_alias = _make_blocking(AsyncClient.delete_alias)

@@ -25,6 +25,8 @@ from ._types import (
     TextIndex,
     TextLanguage,
     VectorType,
+    WriteMode,
+    WriteState,
 )
 from ._vectors import WIRE_FLOAT
 
@@ -151,6 +153,12 @@ def build_update_request(
     return request
 
 
+def decode_write_state(message: api.WriteState) -> WriteState:
+    """Decode a write state. A gateway of an earlier release sends none."""
+    mode = cast(WriteMode, message.mode or "writable")
+    return WriteState(mode, message.epoch, message.peer, message.peer_id, message.is_pending)
+
+
 def decode_collection(message: api.Collection) -> Collection:
     """Decode a schema."""
     return Collection(
@@ -163,6 +171,7 @@ def decode_collection(message: api.Collection) -> Collection:
         vector_type=cast(VectorType, message.vector_type or "float32"),
         attribute_types=dict(sorted(message.attribute_types.items())),
         tombstone_retention_seconds=message.tombstone_retention.ToTimedelta().total_seconds(),
+        write_state=decode_write_state(message.write_state),
     )
 
 

@@ -14,9 +14,22 @@ Consistency = Literal["bounded", "strong"]
 TextLanguage = Literal["english", "none"]
 TextOperator = Literal["or", "and"]
 IndexState = Literal["untrained", "building", "ready", "unknown"]
+WriteMode = Literal["writable", "standby", "fenced", "retired"]
 SnapshotKind = Literal["manual", "scheduled", "drop"]
 AttributeValue = str | float | bool | Sequence["AttributeValue | None"] | Mapping[str, "AttributeValue"]
 Attributes = dict[str, AttributeValue]
+
+
+@dataclass(frozen=True)
+class WriteState:
+    """Which writers a collection accepts. `peer` is the source of a standby, or the successor after a switch."""
+
+    mode: WriteMode = "writable"
+    epoch: int = 0
+    peer: str = ""
+    peer_id: str = ""
+    # The call that has set mode is running or has failed, so some shards may still have the previous mode.
+    is_pending: bool = False
 
 
 @dataclass(frozen=True)
@@ -34,6 +47,7 @@ class Collection:
     attribute_types: Mapping[str, str] = field(default_factory=dict, hash=False)
     # For how long the key and version of a delete are kept, or 0.
     tombstone_retention_seconds: float = 0
+    write_state: WriteState = field(default_factory=WriteState)
 
 
 @dataclass(frozen=True)
