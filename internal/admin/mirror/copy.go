@@ -15,9 +15,8 @@ import (
 )
 
 const (
-	// A part that has caught up reads once in pollInterval, so that each call carries many rows, and once in idlePollInterval after an empty page.
-	pollInterval     = 100 * time.Millisecond
-	idlePollInterval = 250 * time.Millisecond
+	// A part that has caught up reads once in pollInterval, so that each call carries many rows (journal/mirror-protocol.md).
+	pollInterval = 200 * time.Millisecond
 	// A page has at most maxPageRowCount changes, and maxPageVectorBytes of float32 components.
 	maxPageRowCount    = 2000
 	maxPageVectorBytes = 6 << 20
@@ -68,11 +67,7 @@ func (s *session) readPages(ctx context.Context, index int, pages chan<- timedPa
 			return ctx.Err()
 		}
 		if query.Cursor = page.NextCursor; page.IsCaughtUp {
-			interval := pollInterval
-			if len(page.Changes) == 0 {
-				interval = idlePollInterval
-			}
-			if err := wait.Sleep(ctx, time.Until(page.readTime.Add(interval))); err != nil {
+			if err := wait.Sleep(ctx, time.Until(page.readTime.Add(pollInterval))); err != nil {
 				return err
 			}
 		}
