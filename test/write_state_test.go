@@ -52,6 +52,12 @@ func TestRetryKeepsItsOutcomeInEveryStepOfASwitch(t *testing.T) {
 	first := resend()
 
 	setWriteMode(t, c.Client, "v1", client.Fenced, successor)
+	requireProblem := func(expected string) {
+		report, err := c.Client.GetStatus(ctx)
+		require.NoError(t, err)
+		require.Contains(t, strings.Join(report.Problems, "\n"), expected)
+	}
+	requireProblem("collection v1 is fenced for a switch to v2")
 	c.RestartNodes("log")
 	require.Equal(t, first.ShardPositions, resend().ShardPositions)
 	requireWritesRefused(t, c.Client, "photos", codes.Unavailable)
@@ -61,13 +67,17 @@ func TestRetryKeepsItsOutcomeInEveryStepOfASwitch(t *testing.T) {
 	requireWritesRefused(t, c.Client, "photos", codes.Unavailable)
 	requireWritesRefused(t, c.Client, "v1", codes.FailedPrecondition)
 
-	setAlias(t, c.Client, "photos", "v2")
+	setWriteMode(t, c.Client, "v2", client.Standby, source)
+	requireProblem("its successor v2 is not promoted")
+
+	_, err := c.Client.SetWriteState(ctx, &veclogv1.SetWriteStateRequest{Collection: "v2", Mode: string(client.Writable), SwitchAlias: "photos"})
+	require.NoError(t, err)
 	require.Equal(t, first.ShardPositions, resend().ShardPositions)
 	requireWritesRefused(t, c.Client, "photos", codes.NotFound, pinned)
 	require.Len(t, scanRowsByKey(t, c.Client, "v1"), 21)
 	require.Empty(t, scanRowsByKey(t, c.Client, "v2"))
 
-	_, err := c.Client.PromoteCollection(ctx, "v1", false)
+	_, err = c.Client.PromoteCollection(ctx, "v1", false)
 	require.ErrorIs(t, err, client.ErrConflict)
 	_, err = c.RunCommand("collection", "promote", "v1", "--force")
 	require.NoError(t, err)

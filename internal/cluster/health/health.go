@@ -60,6 +60,8 @@ type Node struct {
 type Collection struct {
 	Name     string
 	IsFenced bool
+	// UnfinishedSwitch is empty, or describes a change of the write state during which the collection refuses writes.
+	UnfinishedSwitch string
 	// IsNew means that the collection appeared within GetCreationGracePeriod.
 	IsNew bool
 	// Index is nil if the collection has none.

@@ -36,6 +36,9 @@ func (d *diagnosis) addShardImpacts(collection Collection, shard Shard) {
 		d.addShardImpact(d.explainBy(nil, "`veclog recover` has not finished with collection "+collection.Name), impact{Critical, "writes fail", writes}, collection.Name)
 		return
 	}
+	if collection.UnfinishedSwitch != "" {
+		d.addShardImpact(d.explainBy(nil, collection.UnfinishedSwitch), impact{Critical, "writes are refused, and clients retry them", writes}, collection.Name)
+	}
 	logCauses := d.addLogImpacts(collection.Name, shard)
 	queryCauses := d.addQueryImpacts(collection.Name, shard, logCauses)
 	sealingCauses := d.addSealingImpacts(collection.Name, shard, logCauses)

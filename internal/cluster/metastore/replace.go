@@ -92,6 +92,10 @@ func (r SnapshotStore) ReplaceCollection(ctx context.Context, replaced, collecti
 			return newReplacedError(replaced.Id)
 		}
 		next.putReplacement(replaced.Id, collection)
+		if previous := next.readState.WriteStates[replaced.Id]; previous.GetMode() == metapb.WriteState_MODE_STANDBY {
+			// The state stays pending until the next run of the mirror, so gateways refuse the writes that the new logs would accept.
+			next.putPendingWriteState(collection.Id, &metapb.WriteState{Mode: previous.Mode, Peer: previous.Peer, PeerId: previous.PeerId})
+		}
 		return nil
 	})
 }

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 )
@@ -28,6 +30,20 @@ func DescribeWriteState(state *metapb.WriteState) *veclogv1.WriteState {
 		described.PeerId = shard.FormatCollectionID(state.PeerId)
 	}
 	return described
+}
+
+// DescribeUnfinishedSwitch returns "" unless a collection refuses writes until a command that has changed its write state completes.
+func DescribeUnfinishedSwitch(state *metastore.CatalogState, collectionID uint64) string {
+	stored, name := state.WriteStates[collectionID], state.Collections[collectionID].GetName()
+	switch mode := stored.GetMode(); {
+	case mode == metapb.WriteState_MODE_FENCED:
+		return fmt.Sprintf("collection %s is fenced for a switch to %s; if `veclog mirror --switch-alias` has ended, run it again, or run `veclog collection promote %[1]s`", name, stored.Peer)
+	case mode == metapb.WriteState_MODE_RETIRED && state.WriteStates[stored.PeerId].GetMode() == metapb.WriteState_MODE_STANDBY:
+		return fmt.Sprintf("collection %s is retired, and its successor %s is not promoted; if `veclog mirror --switch-alias` has ended, run it again", name, stored.Peer)
+	case mode == metapb.WriteState_MODE_WRITABLE && stored.GetIsPending():
+		return fmt.Sprintf("the promotion of collection %s has not finished; if this lasts, run `veclog collection promote %[1]s`", name)
+	}
+	return ""
 }
 
 // IsWritable reports whether the catalog expects the logs of target to accept the writes of clients.
@@ -65,12 +81,15 @@ func (c *CollectionCache) WaitForFence(ctx context.Context, target *Collection) 
 }
 
 // ExplainFence returns the error of a write to target, under name, that the logs have refused because of their write fence.
-// It is retryable unless the catalog shows that the fence will stay.
-func (c *CollectionCache) ExplainFence(name string, target *Collection) *apierror.Error {
+// It is retryable unless the catalog shows that every retry would meet that fence.
+func (c *CollectionCache) ExplainFence(name string, target *Collection, hasExpectedID bool) *apierror.Error {
 	state, schema := c.catalog.GetState(), target.Schema
 	stored := state.WriteStates[schema.Id]
+	isSwitched := stored.GetMode() != metapb.WriteState_MODE_WRITABLE && state.ResolveName(name).GetId() != schema.Id
 	switch mode := stored.GetMode(); {
-	case mode != metapb.WriteState_MODE_WRITABLE && state.ResolveName(name).GetId() != schema.Id:
+	case isSwitched && !hasExpectedID:
+		return apierror.New(codes.Unavailable, "alias %q was switched during the write, and a retry goes to its new target", name)
+	case isSwitched:
 		// The clients then resolve the alias again.
 		return apierror.New(codes.NotFound, "alias %q no longer names collection %q with ID %s, which is %s; describe the alias, and send the refused rows with its new ID",
 			name, schema.Name, target.formattedID, FormatWriteMode(mode))

@@ -160,7 +160,7 @@ func (w *Writer) explainFence(name string, target *backend.Collection, err error
 	if !failure.IsWriteFenced {
 		return err
 	}
-	explained := w.Collections.ExplainFence(name, target)
+	explained := w.Collections.ExplainFence(name, target, true)
 	failure.Code, failure.Message = explained.Code, explained.Message+"; "+failure.Message
 	return failure
 }
