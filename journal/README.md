@@ -181,6 +181,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 
 | Entry | Subject | Status |
 |---|---|---|
+| [mirror-protocol](mirror-protocol.md) | The mirror, its write fence and the alias switch | Current |
 | [placement](placement.md) | The coordinator's greedy planner | Current |
 | [meta-membership](meta-membership.md) | Bootstrap and rejoining of meta nodes | Current |
 | [meta-recovery](meta-recovery.md) | Rebuilding the metadata without losing the logs | Current |
