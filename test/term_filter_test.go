@@ -193,3 +193,62 @@ func TestIndexedFiltersAgreeWithTheRowsThroughRewritesAndRestarts(t *testing.T) 
 	require.Positive(t, methods["lists"])
 	require.Positive(t, methods["matches"])
 }
+
+func TestRangeThatExcludesTheQuerysSurroundingsUsesCachedEntries(t *testing.T) {
+	const topK = 10
+	config := buildIndexConfig(1, fmt.Sprint("--index-training-rows=", catalogKeyCount))
+	m := &catalogModel{syntheticCollection: startSyntheticCollection(t, config, client.Collection{Metric: client.L2}), random: rand.New(rand.NewPCG(1, 2)), rows: map[string]catalogRow{}}
+	center := buildVector(m.generator.FillQuery, 0)
+	// The price of a row is its distance from center, unless getPrice replaces that.
+	writeRows := func(firstKeyIndex, count int, getVector func() []float32, getPrice func(distance int) int) {
+		var rows []client.Row
+		for keyIndex := firstKeyIndex; keyIndex < firstKeyIndex+count; keyIndex++ {
+			row, distance := catalogRow{vector: getVector()}, 0.0
+			for index, value := range row.vector {
+				distance += float64(value-center[index]) * float64(value-center[index])
+			}
+			row.price = getPrice(int(1e6 * distance))
+			m.rows[strconv.Itoa(keyIndex)] = row
+			rows = append(rows, client.Row{Key: strconv.Itoa(keyIndex), Vector: row.vector, Attributes: map[string]any{"price": row.price}})
+		}
+		for batch := range slices.Chunk(rows, 2000) {
+			insertRows(t, m.cluster.Client, m.Name, batch...)
+		}
+	}
+	drawRow, keepPrice := func() []float32 { return buildVector(m.generator.FillRow, m.random.Uint64()) }, func(distance int) int { return distance }
+	drawNearCenter := func() []float32 {
+		values := slices.Clone(center)
+		for index := range values {
+			values[index] *= 1 + 0.2*float32(m.random.NormFloat64())
+		}
+		return values
+	}
+	_, err := m.cluster.Client.CountByFilter(t.Context(), m.Name, "attributes.price > 0")
+	require.NoError(t, err)
+	writeRows(0, catalogKeyCount, drawRow, keepPrice)
+	m.waitForNewCodebook(nil)
+	var prices []int
+	for _, row := range m.rows {
+		prices = append(prices, row.price)
+	}
+	slices.Sort(prices)
+	foundCount, searchCount := 0, 0
+	for ; searchCount < 60; searchCount++ {
+		minPrice := prices[catalogKeyCount/2+m.random.IntN(catalogKeyCount/20)]
+		filter := catalogFilter{fmt.Sprint("attributes.price >= ", minPrice), func(row catalogRow) bool { return row.price >= minPrice }}
+		// Only its entry finds this row. The cache has passed it if many rows follow, and otherwise the search lists it.
+		writeRows(catalogKeyCount, 1, drawNearCenter, func(int) int { return minPrice + searchCount%2*m.random.IntN(minPrice) })
+		writeRows(m.random.IntN(catalogKeyCount-1000), m.random.IntN(1000), drawRow, keepPrice)
+		query := client.Query{Vector: drawNearCenter(), TopK: topK, Filter: filter.expression}
+		expected, hits := m.listMatches(filter, query.Vector)[:topK], m.runSearch(query).Hits
+		require.Len(t, hits, topK)
+		require.Equal(t, strconv.Itoa(catalogKeyCount), hits[0].Key, "search %d", searchCount)
+		for _, hit := range hits {
+			if require.True(t, filter.matches(m.rows[hit.Key]), "hit %s of %s", hit.Key, filter.expression); slices.Contains(expected, hit.Key) {
+				foundCount++
+			}
+		}
+	}
+	require.GreaterOrEqual(t, float64(foundCount)/float64(topK*searchCount), 0.95)
+	require.GreaterOrEqual(t, m.sumListMetric("cached_term_searches_total"), float64(searchCount/3))
+}

@@ -2,8 +2,10 @@ package querynode
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -14,15 +16,20 @@ import (
 
 // listFilter applies the filter of one search of the lists. The expression decides about each row, and the term index excludes
 // rows beforehand in one of three ways: it tests the rows that the search meets, it also selects the cached entries of the filter's
-// terms, or it lists all matches and selects their entries.
+// terms or range, or it lists all matches and selects their entries.
 type listFilter struct {
 	limitedFilter
 	lookup *termLookup
 	search *liveindex.Search
-	// Listing the matches costs as much as listingCost tests. It is 0 if that would not make the search cheaper.
-	testCount, listingCost int64
-	prefersListing         bool
-	selection              *postings.Selection
+	// passedCount of the testCount rows that the running search has tested are in the mask.
+	testCount, passedCount int64
+	// workLimit is the result of getWorkLimit, or 0 if listing the matches would not make the search cheaper.
+	workLimit time.Duration
+	// mayCacheRange is set until the search has asked for the cached entries of a range.
+	mayCacheRange bool
+	// needsRestart is set once the running search should start again: with the listed matches if prefersListing is set, or else with selection.
+	needsRestart, prefersListing bool
+	selection                    *postings.Selection
 	// mask is nil without a selector, and until it is needed.
 	mask *termindex.Mask
 	// evaluatesOnlyHits is set while the index stands in for the expression on the other rows.
@@ -45,14 +52,39 @@ func (f *listFilter) prepare(scoredCountLimit int) {
 		if lookup.prefersCachedTerms() {
 			f.selection = f.search.SelectCachedTerms(lookup.terms, lookup.selector, lookup.matches, lookup.applied)
 		}
-		if f.selection == nil && lookup.prefersListing() {
-			f.listMatches(scoredCountLimit)
-		} else if f.selection == nil || lookup.selector.Operation != termquery.OperationLookup {
-			f.listingCost = lookup.getListingCost()
+		switch {
+		case f.selection != nil:
+			f.useCachedEntries(f.selection)
+		case lookup.prefersListing():
+			f.listMatches(scoredCountLimit, lookup.getMaxLocatedCount())
+		default:
+			if f.workLimit, f.mayCacheRange = lookup.getWorkLimit(), true; f.prefersCachedRange() {
+				f.selectCachedRange()
+			}
 		}
 	}
 	// With fewer live matches the search must be exact, which the lists ensure only for a query with Accept.
 	f.evaluatesOnlyHits = f.listedRows == nil && f.lookup.uncoveredRowCount == 0 && f.lookup.decidesFilter(f.rowFilter) && f.lookup.selectsLiveRows(postings.MinMatchCount)
+}
+
+// useCachedEntries keeps the work limit only for a conjunction, whose matches can be far fewer than the selected rows.
+func (f *listFilter) useCachedEntries(selection *postings.Selection) {
+	if f.selection, f.workLimit = selection, 0; f.lookup.selector.Operation != termquery.OperationLookup {
+		f.workLimit = f.lookup.getWorkLimit()
+	}
+}
+
+func (f *listFilter) prefersCachedRange() bool {
+	return f.lookup.prefersCachedRange(f.testCount, f.passedCount, f.search.HasFewGroups())
+}
+
+func (f *listFilter) selectCachedRange() (isSelected bool) {
+	f.mayCacheRange = false
+	selection := f.search.SelectCachedRange(f.lookup.terms, f.lookup.selector, f.lookup.matches, f.lookup.applied)
+	if selection != nil {
+		f.useCachedEntries(selection)
+	}
+	return selection != nil
 }
 
 // acceptHits reports whether all hits pass the expression.
@@ -62,13 +94,17 @@ func (f *listFilter) acceptHits(ctx context.Context, hits []replica.Hit) bool {
 		!slices.ContainsFunc(hits, func(hit replica.Hit) bool { return !f.matchFields(ctx, hit.GetKey(), hit.GetAttributes()) })
 }
 
-// listMatches sets listedRows if there are at most scoredCountLimit matches, and otherwise selection if the lists can locate them.
-func (f *listFilter) listMatches(scoredCountLimit int) {
+// listMatches sets listedRows if there are at most scoredCountLimit matches, and otherwise selection if the lists can locate them
+// and they are at most locatedCountLimit.
+func (f *listFilter) listMatches(scoredCountLimit int, locatedCountLimit int64) {
 	buffer := rowIDPool.Get().(*[]termindex.RowID)
-	*buffer, f.selection, f.listingCost, f.prefersListing = (*buffer)[:0], nil, 0, false
+	*buffer, f.selection, f.workLimit, f.prefersListing, f.mayCacheRange = (*buffer)[:0], nil, 0, false, false
 	hasFewRows := true
 	visit := func(rows []termindex.RowID) bool {
-		if hasFewRows && len(*buffer)+len(rows) <= scoredCountLimit {
+		if locatedCountLimit -= int64(len(rows)); locatedCountLimit < 0 && !hasFewRows {
+			f.selection, f.workLimit = nil, f.lookup.getWorkLimit()+time.Duration(f.lookup.matches.GetMaxCount())*matchLocationTime
+			return false
+		} else if hasFewRows && len(*buffer)+len(rows) <= scoredCountLimit {
 			*buffer = append(*buffer, rows...)
 			return true
 		} else if hasFewRows {
@@ -92,16 +128,23 @@ func (f *listFilter) listMatches(scoredCountLimit int) {
 	}
 }
 
-// checkWork sets prefersListing once the search has cost as much as listing the matches. A query far from its matches scans many lists and tests many rows.
+// checkWork sets needsRestart once the search has cost as much as a selection. A query far from its matches scans many lists and tests many rows.
 func (f *listFilter) checkWork() {
-	f.prefersListing = f.prefersListing || f.listingCost > 0 && max(f.testCount, int64(f.search.GetScannedEntryCount()/entriesPerTest)) > f.listingCost
+	switch {
+	case f.needsRestart:
+	case f.mayCacheRange && f.prefersCachedRange():
+		f.needsRestart = f.selectCachedRange()
+	case f.workLimit > 0 && time.Duration(f.testCount)*rowTestTime+time.Duration(f.search.GetScannedEntryCount())*entryScanTime > f.workLimit:
+		f.needsRestart, f.prefersListing = true, true
+	}
 }
 
 // restrictQuery returns query with the filter. It calls stop once the search exceeds a limit of the filter.
 func (f *listFilter) restrictQuery(ctx context.Context, query postings.Query, stop func()) postings.Query {
 	yield := query.Yield
+	f.needsRestart, f.testCount, f.passedCount = false, 0, 0
 	query.Selection, query.Yield = f.selection, func() {
-		if f.checkWork(); f.prefersListing {
+		if f.checkWork(); f.needsRestart {
 			stop()
 		}
 		yield()
@@ -120,8 +163,9 @@ func (f *listFilter) restrictQuery(ctx context.Context, query postings.Query, st
 	}
 	if mask := f.mask; mask != nil {
 		query.TestRows = func(rows []termindex.RowID) uint64 {
-			f.testCount += int64(len(rows))
-			return mask.TestRows(rows)
+			passed := mask.TestRows(rows)
+			f.testCount, f.passedCount = f.testCount+int64(len(rows)), f.passedCount+int64(bits.OnesCount64(passed))
+			return passed
 		}
 	}
 	return query

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -146,8 +147,10 @@ func (a listSearch) findFilteredHits(ctx context.Context, query postings.Query, 
 		switch stop(); {
 		case filter.isOverLimit() || ctx.Err() != nil:
 			return result, isAnswered, cmp.Or(err, ctx.Err())
-		case filter.prefersListing && !isAnswered:
-			filter.listMatches(scoredCountLimit)
+		case filter.needsRestart && !isAnswered:
+			if filter.prefersListing {
+				filter.listMatches(scoredCountLimit, math.MaxInt64)
+			}
 		case isAnswered && filter.evaluatesOnlyHits && !filter.acceptHits(ctx, result.Hits):
 			filter.evaluatesOnlyHits = false
 		default:

@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
@@ -32,10 +33,21 @@ const (
 	maxScoredCount, scoredRowRatio = 1024, 64
 	// A search of the lists tests about as many rows as hold testsPerMatch matches. Up to minListedCount matches are always listed.
 	testsPerMatch, minListedCount = 200, 16384
-	// Scanning entriesPerTest entries, and refining some of them, costs as much as a test.
-	entriesPerTest = 3
 	// With a selection, a search tests about selectedTestCount members of its groups.
 	selectedTestCount = 4096
+)
+
+// These are the usual CPU times of the steps of a search of the lists. Only their ratios matter.
+const (
+	rowTestTime, entryScanTime, matchLocationTime = 50 * time.Nanosecond, 10 * time.Nanosecond, 80 * time.Nanosecond
+	// Without a selection, a search with a selective filter spends about unselectedScanTime on entries that do not match.
+	unselectedScanTime = time.Millisecond
+	// A search that starts again repeats work of about restartTime.
+	restartTime = 2 * time.Millisecond
+	// Selecting the cached entries of a range saves about as much as it costs at minCachedRangeTestCount tests.
+	minCachedRangeTestCount = 8192
+	// A filter depends on the vectors if minCorrelationRatio times fewer of the tested rows pass than of all rows.
+	minCorrelationRatio = 4
 )
 
 // getMaxScoredCount returns the most matches that a search scores one by one although it may use the lists.
@@ -58,14 +70,37 @@ func (l *termLookup) prefersCachedTerms() bool {
 	return l.matches.GetMaxCount() > minListedCount && (l.selector.Operation == termquery.OperationLookup || !l.prefersListing())
 }
 
-// prefersListing reports whether listing all matches costs less than testing the rows that a search of the lists meets.
-func (l *termLookup) prefersListing() bool {
-	return l.matches.GetMaxCount() <= max(l.estimateTestCount(), minListedCount)
+func (l *termLookup) estimateTestingTime() time.Duration {
+	return time.Duration(l.estimateTestCount())*rowTestTime + unselectedScanTime
 }
 
-// getListingCost returns the number of tests after which a search lists the matches instead. That bounds the cost of a wrong estimate.
-func (l *termLookup) getListingCost() int64 {
-	return max(l.matches.GetMaxCount()/2, 3*l.estimateTestCount())
+func (l *termLookup) estimateListingTime() time.Duration {
+	return l.matches.EstimateListingTime() + time.Duration(l.matches.EstimateCount())*matchLocationTime
+}
+
+// prefersListing reports whether listing all matches costs less than testing the rows that a search of the lists meets.
+func (l *termLookup) prefersListing() bool {
+	return l.matches.GetMaxCount() <= minListedCount || l.estimateListingTime() <= l.estimateTestingTime()
+}
+
+// prefersCachedRange takes the counts of the tests that a search has made so far. The codes of a range exclude few large groups of an
+// independent attribute, and are slow to build for those, so such a range is cached only if most rows have their own entries.
+func (l *termLookup) prefersCachedRange(testCount, passedCount int64, hasFewGroups bool) bool {
+	if hasFewGroups {
+		return max(testCount, l.estimateTestCount()) >= minCachedRangeTestCount
+	}
+	return testCount >= minCachedRangeTestCount && float64(minCorrelationRatio*passedCount)/float64(testCount) < float64(l.matches.EstimateCount())/float64(l.liveRowCount)
+}
+
+// getMaxLocatedCount returns the number of listed matches beyond which a search tests rows after all. The operands of a conjunction can
+// have far more common rows than independent ones would.
+func (l *termLookup) getMaxLocatedCount() int64 {
+	return max(2*l.matches.EstimateCount(), int64(l.estimateTestingTime()/matchLocationTime/2), minListedCount)
+}
+
+// getWorkLimit returns the time of tests and scans after which a search lists the matches instead. That bounds the cost of a wrong estimate.
+func (l *termLookup) getWorkLimit() time.Duration {
+	return max(l.estimateListingTime()+restartTime, 2*l.estimateTestingTime())
 }
 
 // prefersScan reports whether an exact scan costs less than scoring the candidates one by one.

@@ -3,6 +3,7 @@ package termfile
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math/bits"
 	"sort"
 )
 
@@ -139,10 +140,14 @@ func (c *Cursor) AppendRows(rows []uint32) []uint32 {
 	if c.count > maxInlineCount {
 		return c.file.appendListRows(rows, c.getList(), 0, c.file.footer.RowCount)
 	}
-	input, row := decoder{data: c.inlineRows}, uint64(0)
-	for range c.count {
-		row = min(row+input.readInteger(), uint64(c.file.footer.RowCount-1))
-		rows = append(rows, uint32(row))
+	// The sizes of the deltas vary at random, so this decodes them without a branch. The block's buffer extends past its last byte.
+	data, offset, row := c.inlineRows[:cap(c.inlineRows)], 0, uint32(0)
+	for index := 0; index < c.count && offset < len(c.inlineRows); index++ {
+		encoded := binary.LittleEndian.Uint32(data[offset:])
+		lastBits := ^encoded&0x80808080 | 1<<31
+		encoded, offset = encoded&(lastBits^(lastBits-1)), offset+1+bits.TrailingZeros32(lastBits)/8
+		row = min(row+(encoded&0x7f|encoded>>1&(0x7f<<7)|encoded>>2&(0x7f<<14)|encoded>>3&(0x7f<<21)), c.file.footer.RowCount-1)
+		rows = append(rows, row)
 	}
 	return rows
 }

@@ -1,6 +1,8 @@
 package termfile
 
 import (
+	"encoding/binary"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -92,6 +94,9 @@ func (f *File) visitRanges(bounds []string, c *Cursor, visit func(c *Cursor, end
 // GetCount returns the number of rows. A row counts once for each selected term, up to the file's row count in total.
 func (s *Selection) GetCount() int { return s.count }
 
+// IsWide reports whether the selection has so many terms that listing a row costs several times as much as in a posting list.
+func (s *Selection) IsWide() bool { return s.isWide }
+
 // CountDecodedLists returns the number of lists of which a test decodes a partition. Its other reads are single words.
 func (s *Selection) CountDecodedLists() (count int) {
 	for _, list := range s.lists {
@@ -134,6 +139,7 @@ func TestRows(selections []*Selection, rows []uint32) (selected uint64) {
 	for index := range rows {
 		words[index] = *addresses[index]
 	}
+	prefetchPartitions(selections, rows)
 	buffer := partitionBuffers.Get().(*[]byte)
 	defer partitionBuffers.Put(buffer)
 	for index, row := range rows {
@@ -147,6 +153,27 @@ func TestRows(selections []*Selection, rows []uint32) (selected uint64) {
 		selected |= uint64(convertBool(isSelected)) << (uint(index) % MaxTestedRowCount)
 	}
 	return selected
+}
+
+// prefetchPartitions overlaps the cache misses of containsListedRow in the first list of each selection: the directory entry, and then the partition.
+func prefetchPartitions(selections []*Selection, rows []uint32) {
+	var ends [MaxTestedRowCount]uint32
+	var indexes [MaxTestedRowCount]uint8
+	count := 0
+	for index, row := range rows {
+		if s := selections[index]; s.values.width == 0 && len(s.lists) > 0 && !s.lists[0].isBitmap() {
+			ends[count], indexes[count] = binary.LittleEndian.Uint32(s.file.data[s.lists[0].offset+uint64(row>>s.lists[0].shift)*partitionEntrySize:]), uint8(index)
+			count++
+		}
+	}
+	const lineSize = 64
+	var sum byte
+	for index, end := range ends[:count] {
+		s := selections[indexes[index]]
+		last := min(s.lists[0].offset+uint64(end), uint64(len(s.file.data))) - 1
+		sum += s.file.data[last] + s.file.data[last-min(last, lineSize)]
+	}
+	runtime.KeepAlive(sum)
 }
 
 func (s *Selection) decodeValue(word uint64, wordIndex int, shift uint32) uint32 {
@@ -166,7 +193,7 @@ func (s *Selection) containsListedRow(row uint32, buffer *[]byte) bool {
 
 // MarkRows sets marks[i] to 1 if rows[i] is selected, and leaves it otherwise. rows ascend.
 func (s *Selection) MarkRows(rows []uint32, marks []uint8, scratch *Scratch) {
-	if s.values.width != 0 {
+	if s.values.width != 0 && !s.isBitmap() {
 		var words [MaxTestedRowCount]uint64
 		for group := range slices.Chunk(rows, len(words)) {
 			for index, row := range group {

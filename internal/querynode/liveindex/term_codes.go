@@ -18,6 +18,7 @@ import (
 
 // A category has too many rows to list them for each search, and a query far from it would test many others. So searches cache
 // the rows of such a term by list: a bitmap of its lists, and its code in postings.EntryCodes (journal/filter-planner.md).
+// For ranges, the cache divides an attribute at its quantiles, and treats each of those buckets as one term.
 //
 // Invariant: a search selects the entry of every row that it may return. The cache covers an attribute's rows up to its marks. One search
 // at a time raises those by reading the newest rows, and each search lists the few matches beyond them. The cache may lack rows that were dead
@@ -44,13 +45,13 @@ const (
 
 // termCodeCache belongs to a layerSet.
 type termCodeCache struct {
-	columns *lru.Cache[termquery.Column, *codedColumn]
+	columns *lru.Cache[codedColumnKey, *codedColumn]
 	// updateMutex lets one search at a time change the cache. No search waits for it.
 	updateMutex sync.Mutex
 }
 
 func newTermCodeCache() *termCodeCache {
-	columns, _ := lru.New[termquery.Column, *codedColumn](maxCodedColumnCount) // It fails only for a size below 1.
+	columns, _ := lru.New[codedColumnKey, *codedColumn](maxCodedColumnCount) // It fails only for a size below 1.
 	return &termCodeCache{columns: columns}
 }
 
@@ -61,9 +62,16 @@ func (c *termCodeCache) getByteCount() (byteCount int64) {
 	return byteCount
 }
 
+type codedColumnKey struct {
+	termquery.Column
+	hasBuckets bool
+}
+
 // codedColumn is the cached terms of one attribute. It is immutable, apart from the contents of codes and of the terms' lists.
 type codedColumn struct {
-	name         termquery.Column
+	key codedColumnKey
+	// bucketBounds ascend from the first term to beyond the last, if key.hasBuckets is set. terms is then keyed by the start of each bucket.
+	bucketBounds []string
 	codes        *postings.EntryCodes
 	creationTime time.Time
 	// marks is indexed by shard.
@@ -73,6 +81,36 @@ type codedColumn struct {
 	// Terms share codes once codedTermCount exceeds postings.CodeCount.
 	codedTermCount int
 	updateCount    int
+}
+
+// listBounds returns the start and the end of each term or bucket that overlaps the bounds of selector.
+func (c *codedColumn) listBounds(selector *termquery.Selector) (bounds []string) {
+	if !c.key.hasBuckets {
+		return selector.Bounds
+	}
+	index := 0
+	for selected := range slices.Chunk(selector.Bounds, 2) {
+		for index = max(index, c.findBucket(selected[0])); index+1 < len(c.bucketBounds) && c.bucketBounds[index] < selected[1]; index++ {
+			bounds = append(bounds, c.bucketBounds[index], c.bucketBounds[index+1])
+		}
+	}
+	return bounds
+}
+
+func (c *codedColumn) findBucket(term string) int {
+	index, isStart := slices.BinarySearch(c.bucketBounds, term)
+	if isStart {
+		return index
+	}
+	return index - 1
+}
+
+// findTerm returns nil unless the column has the term of a row, or its bucket.
+func (c *codedColumn) findTerm(term []byte) *codedTerm {
+	if c.key.hasBuckets {
+		return c.terms[c.bucketBounds[c.findBucket(string(term))]]
+	}
+	return c.terms[string(term)]
 }
 
 // shardMark is the rows of slot up to position, for views from minPosition on. It is zero for a shard that no term covers.
@@ -95,6 +133,7 @@ type codeSearch struct {
 	*Search
 	terms                          *termindex.Collection
 	applied                        []uint64
+	usesBuckets                    bool
 	addedTermCount, listedRowCount int
 }
 
@@ -102,6 +141,12 @@ type codeSearch struct {
 // It returns nil unless the selector requires one of a few terms that are cached, or that it can add to the cache.
 func (s *Search) SelectCachedTerms(terms *termindex.Collection, selector *termquery.Selector, matches *termindex.Matches, applied []uint64) *postings.Selection {
 	return (&codeSearch{Search: s, terms: terms, applied: applied}).selectEntries(selector, matches)
+}
+
+// SelectCachedRange is SelectCachedTerms for a selector that requires a range, or many terms. The result includes all rows of the buckets
+// that those overlap. No result of StartSelection may be in use.
+func (s *Search) SelectCachedRange(terms *termindex.Collection, selector *termquery.Selector, matches *termindex.Matches, applied []uint64) *postings.Selection {
+	return (&codeSearch{Search: s, terms: terms, applied: applied, usesBuckets: true}).selectEntries(selector, matches)
 }
 
 func (s *codeSearch) selectEntries(selector *termquery.Selector, matches *termindex.Matches) *postings.Selection {
@@ -112,7 +157,8 @@ func (s *codeSearch) selectEntries(selector *termquery.Selector, matches *termin
 			}
 		}
 	}
-	if !isTermSet(selector) {
+	// A list has too many terms for the codes of an entry.
+	if selector.Operation != termquery.OperationLookup || !selector.Column.IsSingleValued() || len(selector.Bounds) == 0 || isTermSet(selector) == s.usesBuckets {
 		return nil
 	}
 	column := s.findColumn(selector)
@@ -121,7 +167,7 @@ func (s *codeSearch) selectEntries(selector *termquery.Selector, matches *termin
 	}
 	var codes postings.CodeSet
 	lists, floors := make([]uint64, (s.layers.codebook.ListCount()+63)/64), make([]uint64, len(s.applied))
-	for bounds := range slices.Chunk(selector.Bounds, 2) {
+	for bounds := range slices.Chunk(column.listBounds(selector), 2) {
 		term := column.terms[bounds[0]]
 		for index := range term.Lists {
 			lists[index] |= term.Lists[index].Load()
@@ -144,9 +190,9 @@ func (s *codeSearch) selectEntries(selector *termquery.Selector, matches *termin
 	return selection
 }
 
-// isTermSet reports whether selector is a lookup of at least one term, and at most postings.CodeCount, without a range. A list has too many terms for its codes.
+// isTermSet reports whether selector, a lookup, has at most postings.CodeCount terms and no range.
 func isTermSet(selector *termquery.Selector) bool {
-	if selector.Operation != termquery.OperationLookup || !selector.Column.IsSingleValued() || len(selector.Bounds) == 0 || len(selector.Bounds) > 2*postings.CodeCount {
+	if len(selector.Bounds) > 2*postings.CodeCount {
 		return false
 	}
 	for bounds := range slices.Chunk(selector.Bounds, 2) {
@@ -160,7 +206,7 @@ func isTermSet(selector *termquery.Selector) bool {
 // findColumn returns nil unless the cache has or gets all terms of selector, in a state that suits the search.
 func (s *codeSearch) findColumn(selector *termquery.Selector) *codedColumn {
 	cache := s.layers.termCodes
-	column, lag := s.loadColumn(selector.Column)
+	column, lag := s.loadColumn(codedColumnKey{selector.Column, s.usesBuckets})
 	isUsable, isComplete := s.checkTerms(column, selector)
 	if (isUsable && lag >= minCatchUpCount || !isComplete) && cache.updateMutex.TryLock() {
 		defer cache.updateMutex.Unlock()
@@ -174,9 +220,9 @@ func (s *codeSearch) findColumn(selector *termquery.Selector) *codedColumn {
 }
 
 // loadColumn returns nil unless the column has valid codes. lag counts the positions of the search's views beyond its marks.
-func (s *codeSearch) loadColumn(name termquery.Column) (_ *codedColumn, lag uint64) {
+func (s *codeSearch) loadColumn(key codedColumnKey) (_ *codedColumn, lag uint64) {
 	lists := s.layers.lists
-	column, _ := s.layers.termCodes.columns.Get(name)
+	column, _ := s.layers.termCodes.columns.Get(key)
 	if column == nil || !column.codes.IsValid(lists) || time.Since(column.creationTime) > maxCodeAge || column.codes.EstimateRewrittenShare(lists) > maxRewrittenShare {
 		return nil, 0
 	}
@@ -196,7 +242,7 @@ func (s *codeSearch) checkTerms(column *codedColumn, selector *termquery.Selecto
 		return false, false
 	}
 	isUsable, isComplete = true, true
-	for bounds := range slices.Chunk(selector.Bounds, 2) {
+	for bounds := range slices.Chunk(column.listBounds(selector), 2) {
 		switch term := column.terms[bounds[0]]; {
 		case term == nil:
 			isUsable, isComplete = false, column.termByteCount >= termCacheSize
@@ -218,23 +264,26 @@ func (s *codeSearch) checkTerms(column *codedColumn, selector *termquery.Selecto
 
 // updateColumn raises the marks to the search's views, and adds some of the missing terms of selector. It needs updateMutex.
 func (s *codeSearch) updateColumn(selector *termquery.Selector) *codedColumn {
-	cache := s.layers.termCodes
-	previous, _ := s.loadColumn(selector.Column)
+	cache, key := s.layers.termCodes, codedColumnKey{selector.Column, s.usesBuckets}
+	previous, _ := s.loadColumn(key)
 	if previous == nil {
 		// Without this condition, more attributes than the cache holds would replace each other in every search.
-		if _, oldest, _ := cache.columns.GetOldest(); cache.columns.Len() == maxCodedColumnCount && !cache.columns.Contains(selector.Column) && time.Since(oldest.creationTime) < maxCodeAge {
+		if _, oldest, _ := cache.columns.GetOldest(); cache.columns.Len() == maxCodedColumnCount && !cache.columns.Contains(key) && time.Since(oldest.creationTime) < maxCodeAge {
 			return nil
 		}
-		previous = &codedColumn{name: selector.Column, codes: s.layers.lists.NewEntryCodes(), creationTime: time.Now(), marks: make([]shardMark, len(s.searcher.slots))}
+		previous = &codedColumn{key: key, codes: s.layers.lists.NewEntryCodes(), creationTime: time.Now(), marks: make([]shardMark, len(s.searcher.slots))}
 		if previous.codes == nil {
 			return nil
+		} else if key.hasBuckets {
+			// Every term starts with a tag below 0xff.
+			previous.bucketBounds = slices.Concat([]string{""}, s.terms.FindQuantiles(key.Column, postings.CodeCount), []string{"\xff"})
 		}
 	}
 	column := new(*previous)
 	if column.updateCount++; !s.raiseMarks(column) {
 		return nil
 	}
-	for bounds := range slices.Chunk(selector.Bounds, 2) {
+	for bounds := range slices.Chunk(column.listBounds(selector), 2) {
 		if column.updateCount < minUpdateCount || s.addedTermCount == maxAddedTermCount || s.listedRowCount >= maxListedRowCount {
 			break
 		}
@@ -243,14 +292,14 @@ func (s *codeSearch) updateColumn(selector *termquery.Selector) *codedColumn {
 			s.addTerm(column, single)
 		}
 	}
-	cache.columns.Add(selector.Column, column)
+	cache.columns.Add(key, column)
 	return column
 }
 
 // raiseMarks adds the rows of the search's views beyond the marks to their terms. It fails if a row is corrupt.
 func (s *codeSearch) raiseMarks(column *codedColumn) (isIntact bool) {
 	column.marks = slices.Clone(column.marks)
-	extractor := termquery.NewExtractor(column.name)
+	extractor := termquery.NewExtractor(column.key.Column)
 	var verifier replica.RowVerifier
 	var rows []termindex.RowID
 	var rowTerms []*postings.CodedTerm
@@ -272,7 +321,7 @@ func (s *codeSearch) raiseMarks(column *codedColumn) (isIntact bool) {
 			}
 			// A row has one term.
 			terms, ends := extractor.ExtractTerms(row.GetKey(), row.GetAttributes())
-			if term := column.terms[string(terms[ends[0]:ends[1]])]; term != nil && term.Lists != nil {
+			if term := column.findTerm(terms[ends[0]:ends[1]]); term != nil && term.Lists != nil {
 				rows, rowTerms = append(rows, termindex.NewRowID(uint32(shardIndex), position)), append(rowTerms, &term.CodedTerm)
 			}
 		}
@@ -284,7 +333,7 @@ func (s *codeSearch) raiseMarks(column *codedColumn) (isIntact bool) {
 	return true
 }
 
-// addTerm adds the rows of selector, a lookup of one term, in the shards whose marks are at the search's views.
+// addTerm adds the rows of selector, a lookup of one term or bucket, in the shards whose marks are at the search's views.
 func (s *codeSearch) addTerm(column *codedColumn, selector *termquery.Selector) {
 	s.addedTermCount++
 	matches := s.terms.Lookup(selector, s.applied)

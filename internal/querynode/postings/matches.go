@@ -49,7 +49,8 @@ type matchFinder struct {
 	matches                      []match
 	completeThrough              float32
 	newMatches, unresolvedGroups []match
-	rejectedCount                int
+	// candidateCount entries have been resolved to matches.
+	candidateCount, rejectedCount int
 	// resolvedRows holds the groups and rows that have been candidates. A row or a group can have two entries, and unsettled copies.
 	resolvedRows referenceSet
 	// settledLayerCount is that of the lists when the query started. encoders are used only if it is positive.
@@ -63,7 +64,7 @@ type matchFinder struct {
 
 func (f *matchFinder) startQuery(views Views, query *Query) {
 	f.refiner.startQuery(query)
-	f.views, f.query, f.rejectedCount = views, query, 0
+	f.views, f.query, f.candidateCount, f.rejectedCount = views, query, 0, 0
 	f.settledLayerCount = int(f.refiner.scanner.lists.settledLayerCount.Load())
 }
 
@@ -101,10 +102,22 @@ func (f *matchFinder) findMatchesThrough(ctx context.Context, count int, maxEsti
 		if f.completeThrough >= limit {
 			return f.matches[:sort.Search(min(count, len(f.matches)), func(index int) bool { return f.matches[index].estimate > limit })], nil
 		}
+		if f.query.TestRows != nil && f.candidateCount > 0 {
+			batchSize = f.estimateCandidateCount(count - f.countCompleteMatches())
+		}
 		if err := f.addMatches(ctx, batchSize, limit); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// estimateCandidateCount returns how many further candidates hold matchCount matches, at the rate of the earlier ones. Under a selective
+// filter, a batch that is too large costs more than a further one, because each candidate takes a test for each of its members.
+func (f *matchFinder) estimateCandidateCount(matchCount int) int {
+	const spareMatchCount, maxGrowth, minGrowthDivisor = 2, 4, 8
+	expectedCount := (matchCount + spareMatchCount) * f.candidateCount / (len(f.matches) + 1)
+	// The lower limit keeps the passes over all estimates few, if the rate falls.
+	return max(min(expectedCount, maxGrowth*f.candidateCount), f.candidateCount/minGrowthDivisor, matchCount, filterGroupSize)
 }
 
 // countMatches returns the number of matches in the scanned lists, or limit if they have more. Any matches prove
@@ -127,6 +140,7 @@ func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) 
 	}
 	var taken []candidate
 	taken, f.completeThrough = f.refiner.takeCandidates(count, min(limit, f.refiner.scanner.retentionLimit))
+	f.candidateCount += len(taken)
 	// A filter may reject most candidates, and mergeNewMatches then sorts the rest.
 	if f.query.TestRows == nil || f.query.Selection != nil {
 		slices.Sort(taken)

@@ -14,10 +14,14 @@ import (
 // The costs are in about nanoseconds.
 const (
 	// directTestCost applies to one word of a file, and decodingTestCost to a partition of a posting list.
-	directTestCost   = 12
-	decodingTestCost = 90
-	// listingCost applies to each row of the most selective lookup.
-	listingCost = 5
+	directTestCost   = 25
+	decodingTestCost = 100
+	// rowListingCost applies to each row of the most selective lookup, once for each lookup of its column.
+	rowListingCost = 6
+	// wideListingCost adds to that if the lookup has many terms in a file.
+	wideListingCost = 15
+	// rowCombiningCost applies to each listed row that another operand tests, or that a union sorts.
+	rowCombiningCost = 40
 )
 
 // columnMatches is the operand for a conjunction of lookups in one column. It intersects them by the row numbers of each file.
@@ -67,6 +71,7 @@ func (m *columnMatches) selectRows(lookups []*termquery.Selector, scratch *scrat
 		}
 		slices.SortFunc(selections, func(left, right *termfile.Selection) int { return cmp.Compare(left.GetCount(), right.GetCount()) })
 		m.maxCount, count = m.maxCount+int64(selections[0].GetCount()), count+share*rowCount
+		m.listingCost += float64(selections[0].GetCount() * (rowListingCost*len(lookups) + wideListingCost*int(convertBool(selections[0].IsWide()))))
 		totalTestCost += rowCount * float64(directTestCost+decodingTestCost*selections[0].CountDecodedLists())
 	}
 	// The files also hold the rows of shards that the lookup does not read.
@@ -78,13 +83,14 @@ func (m *columnMatches) selectRows(lookups []*termquery.Selector, scratch *scrat
 	}
 	readShare := float64(readRowCount) / float64(max(m.routes.rowCount, 1))
 	m.estimate, m.rowCount = count*readShare, float64(m.routes.indexedRowCount)*readShare
+	m.listingCost *= readShare
 	m.testCost = max(totalTestCost/float64(max(m.routes.indexedRowCount, 1)), directTestCost)
 	if m.routes.rowCount == 0 {
 		readShare = 1
 	}
 	for index := range m.memtables {
 		matchCount := m.memtables[index].selectRows(lookups)
-		m.maxCount += int64(matchCount)
+		m.maxCount, m.listingCost = m.maxCount+int64(matchCount), m.listingCost+float64(matchCount*rowListingCost)
 		m.estimate, m.rowCount = m.estimate+float64(matchCount)*readShare, m.rowCount+float64(len(m.memtables[index].rowIDs))*readShare
 	}
 }

@@ -37,7 +37,7 @@ func (b *rowBitmap) locateRow(row RowID) (word *uint64, shift uint64) {
 
 // NewMask returns the mask that is cheapest for about testCount tests.
 func (m *Matches) NewMask(testCount int) *Mask {
-	if root := m.root.getStatistics(); float64(root.maxCount)*listingCost >= float64(testCount)*root.testCost {
+	if root := m.root.getStatistics(); root.listingCost >= float64(testCount)*root.testCost {
 		return &Mask{matches: m}
 	}
 	return m.BuildMask(func([]RowID) bool { return true })

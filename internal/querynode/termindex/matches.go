@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/pagefault"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
@@ -153,8 +154,13 @@ func (m *Matches) GetUncoveredRanges() []Range { return m.root.getStatistics().u
 // EstimateCount returns about the number of rows of AppendRows. It assumes that the operands of the selector are independent.
 func (m *Matches) EstimateCount() int64 { return int64(math.Round(m.root.getStatistics().estimate)) }
 
-// GetMaxCount returns an upper bound on the rows of AppendRows. The cost of listing all is proportional to it.
+// GetMaxCount returns an upper bound on the rows of AppendRows.
 func (m *Matches) GetMaxCount() int64 { return m.root.getStatistics().maxCount }
+
+// EstimateListingTime returns about how long VisitRows takes for all rows.
+func (m *Matches) EstimateListingTime() time.Duration {
+	return time.Duration(m.root.getStatistics().listingCost)
+}
 
 // AppendRows appends the first maxCount selected rows in (after, last], in ascending order. It omits the uncovered ranges.
 func (m *Matches) AppendRows(rows []RowID, after, last RowID, maxCount int) []RowID {

@@ -28,8 +28,8 @@ type statistics struct {
 	// About estimate of rowCount rows are selected, and at most maxCount.
 	estimate, rowCount float64
 	maxCount           int64
-	// testCost is that of one row in testRows.
-	testCost float64
+	// testCost is that of one row in testRows, and listingCost that of all rows in appendRows.
+	testCost, listingCost float64
 	// uncovered ascend, and do not overlap.
 	uncovered []Range
 }
@@ -85,6 +85,7 @@ func newIntersection(operands []operand) operand {
 	result := &intersection{*operands[0].getStatistics(), operands}
 	for _, o := range operands[1:] {
 		result.testCost += result.getShare() * o.getStatistics().testCost
+		result.listingCost += result.estimate * rowCombiningCost
 		result.estimate *= o.getStatistics().getShare()
 	}
 	result.uncovered = mergeUncovered(operands)
@@ -124,6 +125,7 @@ func newUnion(operands []operand) operand {
 	for _, o := range operands {
 		added := o.getStatistics()
 		result.rowCount, result.maxCount, result.testCost = max(result.rowCount, added.rowCount), result.maxCount+added.maxCount, result.testCost+missedShare*added.testCost
+		result.listingCost += added.listingCost + added.estimate*rowCombiningCost
 		missedShare *= 1 - added.getShare()
 	}
 	result.estimate = result.rowCount * (1 - missedShare)
@@ -175,6 +177,7 @@ type difference struct {
 func newDifference(included, excluded operand) operand {
 	result := &difference{*included.getStatistics(), included, excluded}
 	result.testCost += result.getShare() * excluded.getStatistics().testCost
+	result.listingCost += result.estimate * rowCombiningCost
 	result.estimate *= 1 - excluded.getStatistics().getShare()
 	result.uncovered = mergeUncovered([]operand{included, excluded})
 	return result
