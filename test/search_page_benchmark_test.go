@@ -38,7 +38,7 @@ func generatePageRow(generator *synthetic.Generator, random *rand.Rand, index in
 		sets = []string{"wide"}
 	}
 	row := client.Row{Key: "photo-" + strconv.Itoa(index), Vector: make([]float32, pageDimension), Attributes: map[string]any{
-		"keywords": names, "sets": sets, "title": strings.Join(names[:min(len(names), 8)], " "), "contributor": fmt.Sprint("c", checker.DrawTerm(random)),
+		"keywords": names, "sets": sets, "title": strings.Join(names[:min(len(names), 3+random.IntN(12))], " "), "contributor": fmt.Sprint("c", checker.DrawTerm(random)),
 		"license": fmt.Sprint("license", random.IntN(4)), "category": fmt.Sprint("category", random.IntN(100)), "country": fmt.Sprint("country", random.IntN(200)),
 		"sales": random.IntN(1 + random.IntN(1000)), "created": time.Unix(1_700_000_000+int64(index), 0),
 	}}
@@ -111,6 +111,7 @@ func BenchmarkSearchPage(b *testing.B) {
 		{"unique-facet-100000", client.CountQuery{Filter: wide, Facets: []string{"created"}}},
 		{"keyword-facet-1000", client.CountQuery{Filter: narrow, Facets: []string{"keywords"}}},
 		{"keyword-facet-100000", client.CountQuery{Filter: wide, Facets: []string{"keywords"}}},
+		{"keyword-facet-all", client.CountQuery{Facets: []string{"keywords"}}},
 		{"newest-of-1000", client.ScanQuery{Filter: narrow, OrderBy: "created", Descending: true, Limit: 20}},
 		{"newest-of-100000", client.ScanQuery{Filter: wide, OrderBy: "created", Descending: true, Limit: 20}},
 		{"newest-of-all", client.ScanQuery{OrderBy: "created", Descending: true, Limit: 20}},
@@ -136,11 +137,13 @@ func BenchmarkSearchPage(b *testing.B) {
 		}
 		b.Run(call.name, func(b *testing.B) {
 			// The first calls start to index the attributes. The builds have ended once the query nodes are idle.
-			for isIdle := false; !isIdle; {
+			for idleCount := 0; idleCount < 2; {
 				require.NoError(b, send())
 				startSeconds := readCPUSeconds(b, cluster, "query")
 				time.Sleep(time.Second)
-				isIdle = readCPUSeconds(b, cluster, "query")-startSeconds < 0.15
+				if idleCount++; readCPUSeconds(b, cluster, "query")-startSeconds > 0.15 {
+					idleCount = 0
+				}
 			}
 			querySeconds, gatewaySeconds := readCPUSeconds(b, cluster, "query"), readCPUSeconds(b, cluster, "gateway")
 			for b.Loop() {

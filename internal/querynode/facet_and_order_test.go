@@ -3,6 +3,8 @@ package querynode
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -21,7 +23,7 @@ import (
 )
 
 var (
-	facetNames = []string{"owner", "title", "tags", "mixed", "camera.make", "absent"}
+	facetNames = []string{"owner", "title", "tags", "mixed", "camera.make", "absent", "contributor", "keywords"}
 	firstDate  = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 )
 
@@ -29,10 +31,12 @@ var (
 type mixedModel struct {
 	*filterModel
 	fields map[string]map[string]any
+	// prunedNames has the facets of which a count has omitted the rare values.
+	prunedNames map[string]bool
 }
 
 func startMixedModel(t *testing.T) *mixedModel {
-	return &mixedModel{startFilterModel(t), map[string]map[string]any{}}
+	return &mixedModel{startFilterModel(t), map[string]map[string]any{}, map[string]bool{}}
 }
 
 func (m *mixedModel) drawMixedValue() any {
@@ -42,6 +46,10 @@ func (m *mixedModel) drawMixedValue() any {
 		instant.Format(time.RFC3339), instant.In(time.FixedZone("", -5*3600)).Format(time.RFC3339),
 		[]any{"text 1", 2.5, "text 1", nil, []any{"nested"}}, map[string]any{"name": 1.0},
 	}[m.random.IntN(10)]
+}
+
+func (m *mixedModel) drawSkewedValue() string {
+	return fmt.Sprint("value ", int(math.Pow(100_000, m.random.Float64())))
 }
 
 func (m *mixedModel) writeMixedRows(count, keyCount int, deleteShare float64) {
@@ -57,7 +65,11 @@ func (m *mixedModel) writeMixedRows(count, keyCount int, deleteShare float64) {
 		}
 		fields := map[string]any{
 			"owner": float64(m.random.IntN(1 + m.random.IntN(50))), "price": float64(m.random.IntN(10_000)), "title": fmt.Sprint("title ", m.random.IntN(100_000)),
-			"mixed": m.drawMixedValue(), "isSafe": m.random.IntN(10) > 0,
+			"mixed": m.drawMixedValue(), "isSafe": m.random.IntN(10) > 0, "contributor": m.drawSkewedValue(),
+			"keywords": []any{m.drawSkewedValue(), m.drawSkewedValue(), m.drawSkewedValue(), firstDate.AddDate(0, 0, m.random.IntN(9)).Format(time.RFC3339)},
+		}
+		if m.random.IntN(10) == 0 {
+			fields["keywords"] = m.drawSkewedValue()
 		}
 		if m.random.IntN(4) > 0 {
 			fields["tags"] = []any{fmt.Sprint("t", m.random.IntN(3)), fmt.Sprint("t", m.random.IntN(500))}
@@ -78,7 +90,8 @@ func (m *mixedModel) getValue(key, name string) any {
 }
 
 func (m *mixedModel) checkFacets(expression string, matches []modelRow) {
-	request := &querypb.CountRequest{Selection: m.selectHeads(testTimeout), Filter: expression, Facets: facetNames, FacetLimit: 1, FacetSize: 1 << 30}
+	request := &querypb.CountRequest{Selection: m.selectHeads(testTimeout), Filter: expression, Facets: facetNames, FacetLimit: 3, FacetSize: 1 << 30}
+	request.CountsRareValues = m.random.IntN(3) == 0
 	response, err := m.node.Count(m.t.Context(), request)
 	require.NoError(m.t, err)
 	require.EqualValues(m.t, len(matches), response.RowCount)
@@ -104,6 +117,12 @@ func (m *mixedModel) checkFacets(expression string, matches []modelRow) {
 				value = number.Rounded
 			}
 			actual[value] = response.Facets[index].RowCounts[valueIndex]
+		}
+		if bound := response.Facets[index].MaxOmittedRowCount; bound > 0 {
+			require.False(m.t, request.CountsRareValues)
+			require.Greater(m.t, slices.Sorted(maps.Values(actual))[len(actual)-int(request.FacetLimit)], bound)
+			maps.DeleteFunc(expected, func(value any, rowCount uint64) bool { return actual[value] == 0 && rowCount <= bound })
+			m.prunedNames[name] = true
 		}
 		require.Equal(m.t, expected, actual, "%s among %q", name, expression)
 	}
@@ -189,14 +208,16 @@ func TestFacetsAndOrderedScansEqualAPlainEvaluation(t *testing.T) {
 			m.stopNode()
 			m.startNode()
 		}
-		for _, expression := range []string{"", "attributes.price >= 2000", m.drawExpression(), m.drawExpression()} {
+		for _, expression := range []string{"", "attributes.price >= 2000", `attributes.price >= 2000 && !attributes.title.endsWith("7")`, m.drawExpression()} {
 			matches := m.listMatches(cmp.Or(expression, "true"))
 			m.checkFacets(expression, matches)
 			for _, name := range []string{"price", "mixed", "isSafe", "camera.make", "absent"} {
 				m.checkOrderedScan(expression, matches, &querypb.ScanOrder{Attribute: name, IsDescending: m.random.IntN(2) == 0}, []int{1, 20, 1500}[m.random.IntN(3)], 3)
 			}
 		}
+		m.waitForColumns(termquery.Column{Name: "contributor"}, termquery.Column{Name: "keywords"}, termquery.Column{Name: "keywords", Kind: termquery.KindElements})
 	}
+	require.Subset(t, m.prunedNames, map[string]bool{"contributor": true, "keywords": true})
 }
 
 func TestFacetsAndOrderedPagesOfAllRowsNeedNoFullPass(t *testing.T) {

@@ -1,13 +1,16 @@
 package querynode
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -20,12 +23,19 @@ import (
 const (
 	// Verifying and reading the attributes of up to maxStoredReadCount matches takes under a millisecond, which does not repay a column of the term index.
 	maxStoredReadCount = 128
-	// Each worker of a count has its own tables, which are merged at the end. A further one pays off for facetRowsPerWorker rows.
-	facetRowsPerWorker = 1 << 18
+	// Intersecting all postings of the lists costs at most as much as reading the lists of one in listPostingRatio rows.
+	listPostingRatio = 64
+	// The summary of a facet checks its memory after every stepsPerCheck terms.
+	stepsPerCheck = 4096
 )
 
-// facetCounter counts the facets of the matches that one worker reads.
+// facetCounter counts the facets of the matches of one read.
 type facetCounter struct {
+	memory *memoryBudget
+	lookup *termLookup
+
+	// mutex guards the remaining fields. Its holder may wait for a core, so no other worker holds one while it waits for the mutex.
+	mutex  sync.Mutex
 	facets []countedFacet
 	// chargedSize is the part of memoryBudget.facetBytes that belongs to this counter.
 	chargedSize int
@@ -35,76 +45,64 @@ type facetCounter struct {
 }
 
 type countedFacet struct {
-	path  []string
-	table facet.Table
-	// column is nil if all rows are counted from their attributes.
+	path []string
+	// table has the rows that are counted from their attributes. That is all of them if column is nil.
+	table  facet.Table
 	column *termindex.ValueCounter
 	// skippedIndexes are those of the matches of the current batch that column has not counted. They ascend.
 	skippedIndexes []int
-}
-
-// facetCount holds the counters of one read.
-type facetCount struct {
-	memory *memoryBudget
-	lookup *termLookup
-	// idle has those of counters that no worker uses.
-	counters []*facetCounter
-	idle     chan *facetCounter
 }
 
 func getFacetColumnName(name string) string {
 	return termquery.GetColumnName(termquery.SplitAttributeName(name))
 }
 
-// startFacetCount returns a count of the attributes with names among the candidates of lookup. The caller must call release.
-func (n *queryNode) startFacetCount(lookup *termLookup, names []string) *facetCount {
-	candidateCount := lookup.estimateCandidateCount()
-	workerCount := min(n.fullPasses.coreCount, 1+int(candidateCount/facetRowsPerWorker))
-	count := &facetCount{memory: n.memory, lookup: lookup, idle: make(chan *facetCounter, workerCount)}
-	for range workerCount {
-		counter := &facetCounter{facets: make([]countedFacet, len(names))}
-		for index, name := range names {
-			f := &counter.facets[index]
-			if f.path = termquery.SplitAttributeName(name); candidateCount-lookup.uncoveredRowCount > maxStoredReadCount {
-				f.column = lookup.terms.NewValueCounter(getFacetColumnName(name), f.table.AddTerm)
-			}
-		}
-		count.counters = append(count.counters, counter)
-		count.idle <- counter
+// startFacetCount returns a counter of the attributes with names among the candidates of lookup. The caller must call release.
+func (n *queryNode) startFacetCount(lookup *termLookup, names []string) *facetCounter {
+	counter := &facetCounter{memory: n.memory, lookup: lookup, facets: make([]countedFacet, len(names))}
+	selectedCount := lookup.estimateCandidateCount() - lookup.uncoveredRowCount
+	var listApplied []uint64
+	if selectedCount >= lookup.liveRowCount/listPostingRatio {
+		listApplied = lookup.applied
 	}
-	return count
+	for index, name := range names {
+		f := &counter.facets[index]
+		if f.path = termquery.SplitAttributeName(name); selectedCount > maxStoredReadCount {
+			f.column = lookup.terms.NewValueCounter(getFacetColumnName(name), listApplied)
+		}
+	}
+	return counter
 }
 
-func (c *facetCount) release() {
-	for _, counter := range c.counters {
-		c.memory.facetBytes.Add(-int64(counter.chargedSize))
-		for _, f := range counter.facets {
-			if f.column != nil {
-				f.column.Release()
-			}
+func (c *facetCounter) release() {
+	c.memory.facetBytes.Add(-int64(c.chargedSize))
+	for index := range c.facets {
+		if column := c.facets[index].column; column != nil {
+			column.Release()
 		}
 	}
 }
 
-// addMatches counts matches of batch, in their order. The caller has either their IDs or their rows. It does nothing on a nil count.
-// At most len(c.counters) calls may run at a time.
-func (c *facetCount) addMatches(batch *candidateBatch, rowIDs []termindex.RowID, rows []replica.StoredRow) error {
+// addMatches counts matches of batch, in their order. The caller has either their IDs or their rows. It does nothing on a nil counter.
+func (c *facetCounter) addMatches(batch *candidateBatch, rowIDs []termindex.RowID, rows []replica.StoredRow) error {
 	matchCount := max(len(rowIDs), len(rows))
 	if c == nil || matchCount == 0 {
 		return nil
 	}
-	counter := <-c.idle
-	defer func() { c.idle <- counter }()
-	usesColumns := batch.isSelected && counter.facets[0].column != nil
-	if usesColumns && rows != nil {
-		counter.rowIDs = c.lookup.appendRowIDs(counter.rowIDs[:0], rows, batch.selected)
-		rowIDs = counter.rowIDs
+	if !c.mutex.TryLock() {
+		batch.core.RunBlocking(c.mutex.Lock)
 	}
-	counter.isAnySkipped = slices.Grow(counter.isAnySkipped[:0], matchCount)[:matchCount]
-	clear(counter.isAnySkipped)
+	defer c.mutex.Unlock()
+	usesColumns := batch.isSelected && c.facets[0].column != nil
+	if usesColumns && rows != nil {
+		c.rowIDs = c.lookup.appendRowIDs(c.rowIDs[:0], rows, batch.selected)
+		rowIDs = c.rowIDs
+	}
+	c.isAnySkipped = slices.Grow(c.isAnySkipped[:0], matchCount)[:matchCount]
+	clear(c.isAnySkipped)
 	hasSkippedRows := false
-	for index := range counter.facets {
-		f := &counter.facets[index]
+	for index := range c.facets {
+		f := &c.facets[index]
 		f.skippedIndexes = f.skippedIndexes[:0]
 		if usesColumns {
 			f.skippedIndexes = f.column.CountRows(rowIDs, f.skippedIndexes)
@@ -115,15 +113,15 @@ func (c *facetCount) addMatches(batch *candidateBatch, rowIDs []termindex.RowID,
 			}
 		}
 		for _, rowIndex := range f.skippedIndexes {
-			counter.isAnySkipped[rowIndex], hasSkippedRows = true, true
+			c.isAnySkipped[rowIndex], hasSkippedRows = true, true
 		}
 	}
 	if hasSkippedRows {
-		if err := counter.countSkippedRows(batch, c.lookup, rowIDs, rows); err != nil {
+		if err := c.countSkippedRows(batch, rowIDs, rows); err != nil {
 			return err
 		}
 	}
-	return c.chargeMemory(counter)
+	return c.chargeMemory()
 }
 
 // appendRowIDs appends the IDs of rows, which are a subsequence of the rows of selected.
@@ -141,7 +139,7 @@ func (l *termLookup) appendRowIDs(rowIDs []termindex.RowID, rows []replica.Store
 }
 
 // countSkippedRows reads the attributes of each match that a facet has skipped. rows may be nil if rowIDs is not.
-func (c *facetCounter) countSkippedRows(batch *candidateBatch, lookup *termLookup, rowIDs []termindex.RowID, rows []replica.StoredRow) error {
+func (c *facetCounter) countSkippedRows(batch *candidateBatch, rowIDs []termindex.RowID, rows []replica.StoredRow) error {
 	var indexes [replica.PrefetchRowCount]int
 	var groupIDs [len(indexes)]termindex.RowID
 	var groupRows [len(indexes)]replica.StoredRow
@@ -159,7 +157,7 @@ func (c *facetCounter) countSkippedRows(batch *candidateBatch, lookup *termLooku
 			}
 			count++
 		}
-		if rows == nil && len(lookup.appendLiveRows(groupRows[:0], groupIDs[:count])) < count {
+		if rows == nil && len(c.lookup.appendLiveRows(groupRows[:0], groupIDs[:count])) < count {
 			return fmt.Errorf("%w: a live row is no longer stored", replica.ErrCorrupt)
 		}
 		if err := batch.prepareRows(groupRows[:count]); err != nil {
@@ -181,18 +179,18 @@ func (c *facetCounter) countSkippedRows(batch *candidateBatch, lookup *termLooku
 }
 
 // chargeMemory fails if the counts of all reads exceed the node's limit. A retry can succeed only if those of this read do not.
-func (c *facetCount) chargeMemory(counter *facetCounter) error {
+func (c *facetCounter) chargeMemory() error {
 	size := 0
-	for index := range counter.facets {
-		if size += counter.facets[index].table.GetMemorySize(); counter.facets[index].column != nil {
-			size += counter.facets[index].column.GetMemorySize()
+	for index := range c.facets {
+		if size += c.facets[index].table.GetMemorySize(); c.facets[index].column != nil {
+			size += c.facets[index].column.GetMemorySize()
 		}
 	}
-	total, limit := c.memory.facetBytes.Add(int64(size-counter.chargedSize)), c.memory.responseLimit/2
-	switch counter.chargedSize = size; {
+	total, limit := c.memory.facetBytes.Add(int64(size-c.chargedSize)), c.memory.responseLimit/2
+	switch c.chargedSize = size; {
 	case total <= limit:
 		return nil
-	case int64(size*len(c.counters)) > limit*3/4:
+	case int64(size) > limit:
 		return status.Errorf(codes.InvalidArgument, "facets: the matching rows have too many distinct values for the %d bytes in which a query node counts them; "+
 			"narrow the filter, or request fewer facets", limit)
 	default:
@@ -201,36 +199,51 @@ func (c *facetCount) chargeMemory(counter *facetCounter) error {
 }
 
 // summarizeFacets ends the count on a core of job. All calls of addMatches must have returned.
-func (c *facetCount) summarizeFacets(ctx context.Context, job *scheduler.Job, request *querypb.CountRequest) (facets []*querypb.FacetCounts, _ error) {
+func (c *facetCounter) summarizeFacets(ctx context.Context, job *scheduler.Job, request *querypb.CountRequest) (facets []*querypb.FacetCounts, _ error) {
 	core, err := job.AcquireCore(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer core.Release()
-	size := 0
-	for index := range request.Facets {
-		total := &c.counters[0].facets[index].table
-		for _, counter := range c.counters {
-			f := &counter.facets[index]
-			if f.column != nil {
-				if err := f.column.Finish(core.Yield); err != nil {
-					return nil, status.Error(codes.Unavailable, err.Error())
-				}
-			}
-			if counter != c.counters[0] {
-				total.AddValues(f.table.ListValues())
-			}
-			if err := c.chargeMemory(counter); err != nil || ctx.Err() != nil {
-				return nil, err
-			}
+	stepCount, size := 0, 0
+	shouldContinue := func() bool {
+		if core.Yield(); stepCount%stepsPerCheck == 0 && err == nil {
+			err = cmp.Or(ctx.Err(), c.chargeMemory())
 		}
-		facets = append(facets, encodeSummary(total.Summarize(max(int(request.FacetLimit), 1), int(request.FacetSize))))
-		size += facets[index].SizeVT()
+		stepCount++
+		return err == nil
 	}
-	if size > getResponseLimit(nil) {
-		return nil, status.Errorf(codes.InvalidArgument, "facets: values of %d bytes exceed the response limit; request fewer facets, or a lower facet_limit", size)
+	for index := range c.facets {
+		var summary facet.Summary
+		f := &c.facets[index]
+		if f.column == nil {
+			summary = f.summarizeSources(nil, request)
+		} else if err := f.column.ReadSources(shouldContinue, func(sources []facet.Source) { summary = f.summarizeSources(sources, request) }); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
+		if err != nil {
+			return nil, err
+		}
+		facets, f.table = append(facets, encodeSummary(summary)), facet.Table{}
+		if size += facets[index].SizeVT(); size > limits.MaxMessageSize {
+			return nil, status.Errorf(codes.InvalidArgument, "facets: values of %d bytes exceed the response limit; request fewer facets, or a lower facet_limit", size)
+		}
 	}
 	return facets, nil
+}
+
+// summarizeSources returns the summary of the rows of f.table and of sources.
+func (f *countedFacet) summarizeSources(sources []facet.Source, request *querypb.CountRequest) facet.Summary {
+	minValueCount, maxSize := max(int(request.FacetLimit), 1), int(request.FacetSize)
+	if !request.CountsRareValues {
+		if summary, isFound := f.table.SummarizeFrequentValues(sources, minValueCount, maxSize); isFound {
+			return summary
+		}
+	}
+	for _, source := range sources {
+		source.VisitTerms(0, f.table.AddTerm)
+	}
+	return f.table.Summarize(minValueCount, maxSize)
 }
 
 func encodeSummary(summary facet.Summary) *querypb.FacetCounts {

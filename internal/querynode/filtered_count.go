@@ -34,17 +34,20 @@ func (n *queryNode) countMatches(ctx context.Context, indexes *collectionIndexSe
 		return nil, err
 	}
 	defer read.end()
+	read.omitsSelectedRows = read.decidesFilter(filter)
 	kind, workerCount := uint8(kindRowRead), n.cores.GetCoreCount()
-	var facets *facetCount
+	var facets *facetCounter
 	if len(request.Facets) > 0 {
 		facets = n.startFacetCount(read.termLookup, request.Facets)
 		defer facets.release()
-		kind, workerCount = kindRowRead|kindGrouped, len(facets.counters)
+		// Further workers would only wait for the tables, unless they have a filter to evaluate.
+		if kind |= kindGrouped; read.omitsSelectedRows {
+			workerCount = 1
+		}
 	}
 	job := n.cores.StartJob(ctx, getReadClass(shards, kind, filter))
 	defer job.Finish()
 	var total atomic.Uint64
-	read.omitsSelectedRows = read.decidesFilter(filter)
 	err = read.readCandidates(ctx, job, workerCount, func(batch *candidateBatch) error {
 		if batch.isSelected && read.omitsSelectedRows {
 			total.Add(uint64(len(batch.selected)))

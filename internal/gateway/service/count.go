@@ -45,7 +45,7 @@ func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) 
 	}
 	// The second round counts everything again, so that the whole response comes from one view of each shard.
 	for facetSize, isLastRound := firstFacetSize, false; ; facetSize, isLastRound = maxFacetSize/len(request.Facets), true {
-		responses, position, err := r.readCounts(ctx, route, query, facetSize)
+		responses, position, err := r.readCounts(ctx, route, query, facetSize, isLastRound)
 		if err != nil {
 			return nil, err
 		}
@@ -90,12 +90,12 @@ func (r *reader) validateFacets(request *veclogv1.CountRequest, schema *attribut
 }
 
 // readCounts divides facetSize among the query nodes by their shares of the shards.
-func (r *reader) readCounts(ctx context.Context, route *fanout.ReadRoute, query *querypb.CountRequest, facetSize int) (_ []*querypb.CountResponse, position string, _ error) {
+func (r *reader) readCounts(ctx context.Context, route *fanout.ReadRoute, query *querypb.CountRequest, facetSize int, countsRareValues bool) (_ []*querypb.CountResponse, position string, _ error) {
 	return fanout.ReadShards(ctx, r.Reader, route, fanout.Query[*querypb.CountResponse]{
 		Shards: route.AllShards,
 		Send: func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.CountResponse, error) {
 			request := query.CloneVT()
-			if request.Selection = selection; len(query.Facets) > 0 && len(selection.Shards) < len(route.AllShards) {
+			if request.Selection, request.CountsRareValues = selection, countsRareValues; len(query.Facets) > 0 && len(selection.Shards) < len(route.AllShards) {
 				request.FacetSize = max(uint32(facetSize*len(selection.Shards)/len(route.AllShards)), firstSizePerValue*query.FacetLimit)
 			}
 			return client.Count(ctx, request)

@@ -45,8 +45,10 @@ type segment struct {
 	// auditedPositionSum is Collection.sumPositions as of the last audit. Only the segment's merge task uses it and sampleTime.
 	auditedPositionSum uint64
 	sampleTime         time.Time
-	referenceCount     atomic.Int32
-	free               func()
+	// frequentTerms is nil until a facet has counted the lists of the segment.
+	frequentTerms  atomic.Pointer[frequentTerms]
+	referenceCount atomic.Int32
+	free           func()
 }
 
 func newSegment(file *termfile.File, name string, auditTime time.Time, free func()) *segment {

@@ -3,169 +3,165 @@ package termindex
 import (
 	"slices"
 
+	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
+	"github.com/gunnarsen-visual/veclog/internal/search/facet"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
-// maxPendingOrdinalCount bounds the memory of a segment with very many terms.
-const maxPendingOrdinalCount = 1 << 18
-
-// ValueCounter counts rows by their terms in a column of KindValues. It reads one ordinal for each row, and the dictionary once for
-// each distinct ordinal. It is not safe for concurrent use.
+// ValueCounter counts rows by the values of one attribute, without reading the rows. For a scalar it reads the row's ordinal in the
+// column of values. For a list it notes the row, and later intersects the noted rows with the postings of the elements.
+// It is not safe for concurrent use.
 type ValueCounter struct {
-	// matches retains the layout, and reports its corruption.
-	matches  *Matches
-	routes   *routeTable
-	segments []segmentCounts
-	addTerm  func(term []byte, rowCount uint64)
+	collection *Collection
+	name       string
+	// applied is that of Collection.Lookup. It is nil if lists are skipped.
+	applied []uint64
+	// matches retains the layouts, and reports their corruption.
+	matches Matches
+	// valueRoutes and listRoutes are nil for a column that is not indexed. values and lists have an element for each of its segments.
+	valueRoutes, listRoutes *routeTable
+	values                  []ordinalCounts
+	lists                   []listRows
+	hasOpenedLists          bool
+	reader                  sourceReader
 }
 
-// segmentCounts holds the ordinals that have been read from one segment.
-type segmentCounts struct {
-	*segment
-	// containerOrdinal is that of termquery.ContainerTerm, or 0.
-	containerOrdinal uint32
-	isOpen           bool
-	// counts is indexed by ordinal. It replaces pending once that is as large.
-	pending, counts []uint32
+// sourceReader is what the sources of a counter share.
+type sourceReader struct {
+	cursor  termfile.Cursor
+	scratch *scratch
+	// shouldContinue is called between the steps of a long read, which ends with an arbitrary result once it returns false.
+	shouldContinue func() bool
 }
 
-// NewValueCounter returns a counter that passes the terms of the counted rows to addTerm, the last of them in Finish. A term can be passed
-// several times. The first call for a column starts to index it. The caller must call Release.
-func (c *Collection) NewValueCounter(columnName string, addTerm func(term []byte, rowCount uint64)) *ValueCounter {
-	counter := &ValueCounter{matches: &Matches{}, addTerm: addTerm}
-	if target := c.useColumn(termquery.Column{Name: columnName, Kind: termquery.KindValues}); target != nil {
-		target.lock()
-		current := target.layout.retain()
-		target.unlock()
-		counter.matches.columns, counter.matches.layouts, counter.routes = []*column{target}, []*layout{current}, current.getRoutes()
+// seekTerm reports whether s has term, at which it then leaves the cursor.
+func (r *sourceReader) seekTerm(s *segment, term termquery.Term) bool {
+	r.cursor.Seek(s.File, string(term))
+	return r.cursor.IsValid() && string(r.cursor.GetTerm()) == string(term)
+}
+
+// NewValueCounter returns a counter of the attribute with columnName, in the views with applied. Counting lists costs a share of all
+// their postings, so applied is nil for a read of few rows, which skips lists. The first count of an attribute starts to index it.
+// The caller must call Release.
+func (c *Collection) NewValueCounter(columnName string, applied []uint64) *ValueCounter {
+	counter := &ValueCounter{collection: c, name: columnName, applied: applied, reader: sourceReader{scratch: acquireScratch()}}
+	if current := counter.openColumn(termquery.KindValues); current != nil {
+		counter.valueRoutes = current.getRoutes()
 		for _, s := range current.segments {
-			counter.segments = append(counter.segments, segmentCounts{segment: s.segment})
+			counter.values = append(counter.values, ordinalCounts{segment: s.segment, reader: &counter.reader})
 		}
 	}
 	return counter
 }
 
-// CountRows counts those of rows that have a scalar or no value in a file of the index. rows ascend, and are live.
-// It appends the ascending indexes of the others to skippedIndexes: those that are in no file, or have a list or an object.
+// openColumn returns nil if the column cannot be indexed.
+func (c *ValueCounter) openColumn(kind termquery.ColumnKind) *layout {
+	target := c.collection.useColumn(termquery.Column{Name: c.name, Kind: kind})
+	if target == nil {
+		return nil
+	}
+	target.lock()
+	defer target.unlock()
+	c.matches.columns, c.matches.layouts = append(c.matches.columns, target), append(c.matches.layouts, target.layout.retain())
+	return target.layout
+}
+
+// CountRows counts those of rows that the files of the index have. rows ascend, and are live. It appends the ascending indexes
+// of the others to skippedIndexes.
 func (c *ValueCounter) CountRows(rows []RowID, skippedIndexes []int) []int {
-	scratch := acquireScratch()
-	defer scratch.release()
 	c.matches.guardReads(func() {
 		for start := 0; start < len(rows); {
-			r := c.findRoute(rows[start])
+			r := findRouteIn(c.valueRoutes, rows[start])
 			if r == nil {
 				skippedIndexes, start = append(skippedIndexes, start), start+1
 				continue
 			}
 			rowCount, _ := slices.BinarySearch(rows[start:], NewRowID(rows[start].GetShardIndex(), r.end)+1)
-			skippedIndexes, start = c.countRouteRows(r, rows[start:start+rowCount], start, skippedIndexes, scratch), start+rowCount
+			skippedIndexes, start = c.countRouteRows(r, rows[start:start+rowCount], start, skippedIndexes), start+rowCount
 		}
 	})
 	return skippedIndexes
 }
 
-func (c *ValueCounter) findRoute(row RowID) *route {
-	if c.routes == nil {
+// findRouteIn takes routes that may be nil.
+func findRouteIn(routes *routeTable, row RowID) *route {
+	if routes == nil {
 		return nil
 	}
-	return c.routes.findRoute(row)
+	return routes.findRoute(row)
 }
 
 // countRouteRows is CountRows for the rows of r, the first of which has firstIndex. It also skips a row that the run omits, because a
 // merge has found it dead in a later view than the caller's.
-func (c *ValueCounter) countRouteRows(r *route, rows []RowID, firstIndex int, skippedIndexes []int, scratch *scratch) []int {
-	s := &c.segments[r.segmentIndex]
-	if !s.isOpen {
-		if cursor := s.NewCursor(string(termquery.ContainerTerm)); cursor.IsValid() && string(cursor.GetTerm()) == string(termquery.ContainerTerm) {
-			s.containerOrdinal = cursor.GetOrdinal()
-		}
-		s.isOpen = true
-	}
-	scratch.rowNumbers = slices.Grow(scratch.rowNumbers[:0], len(rows))[:len(rows)]
-	ordinals := scratch.rowNumbers
-	if base := r.firstRow - uint32(r.start) - 1; r.isDense {
-		for index, row := range rows {
-			ordinals[index] = base + uint32(row)
-		}
-		s.ReadOrdinals(ordinals)
-	} else {
-		scratch.marks = resizeZeroed(scratch.marks, len(rows))
-		for index, row := range rows {
-			rowNumber, isFound := s.FindRow(&s.GetRuns()[r.runIndex], row.GetPosition())
-			scratch.marks[index] = convertBool(isFound)
-			ordinals[index] = rowNumber * uint32(scratch.marks[index])
-		}
-		s.ReadOrdinals(ordinals)
-		for index, mark := range scratch.marks {
-			ordinals[index] *= uint32(mark)
-		}
-	}
+func (c *ValueCounter) countRouteRows(r *route, rows []RowID, firstIndex int, skippedIndexes []int) []int {
+	s := &c.values[r.segmentIndex]
+	ordinals := s.readOrdinals(r, rows)
 	for index, ordinal := range ordinals {
 		switch {
 		case ordinal == 0 || ordinal == s.containerOrdinal:
-			skippedIndexes = append(skippedIndexes, firstIndex+index)
+			if ordinal == 0 || !c.addList(rows[index]) {
+				skippedIndexes = append(skippedIndexes, firstIndex+index)
+			}
 		case s.counts != nil:
 			s.counts[ordinal]++
 		default:
-			s.pending = append(s.pending, ordinal)
+			s.ordinals = append(s.ordinals, ordinal)
 		}
 	}
-	if s.counts == nil && 4*len(s.pending) >= int(s.GetTermCount()) {
-		s.counts = make([]uint32, s.GetTermCount()+1)
-		for _, ordinal := range s.pending {
-			s.counts[ordinal]++
-		}
-		s.pending = nil
-	} else if len(s.pending) >= maxPendingOrdinalCount {
-		c.flushSegment(s, scratch, func() {})
-	}
+	s.switchToCounts()
 	return skippedIndexes
 }
 
-// flushSegment passes the counts of s to addTerm, and empties them.
-func (c *ValueCounter) flushSegment(s *segmentCounts, scratch *scratch, yield func()) {
-	cursor := s.NewCursor("")
-	addOrdinal := func(ordinal uint32, rowCount int) {
-		cursor.SeekOrdinal(ordinal)
-		c.addTerm(cursor.GetTerm(), uint64(rowCount))
-		yield()
-	}
-	for ordinal, rowCount := range s.counts {
-		if rowCount > 0 {
-			addOrdinal(uint32(ordinal), int(rowCount))
+// addList reports whether a file of the elements has the row, which has a list or an object.
+func (c *ValueCounter) addList(row RowID) bool {
+	if !c.hasOpenedLists && c.applied != nil {
+		if current := c.openColumn(termquery.KindElements); current != nil {
+			c.listRoutes = current.getRoutes()
+			for _, s := range current.segments {
+				// The column has the names of an object like the elements of a list.
+				c.lists = append(c.lists, listRows{attachedSegment: s, reader: &c.reader, hasObjects: c.reader.seekTerm(s.segment, termquery.ObjectTerm)})
+			}
 		}
 	}
-	scratch.SortOrdinals(s.pending)
-	for start, end := 0, 0; start < len(s.pending); start = end {
-		for end < len(s.pending) && s.pending[end] == s.pending[start] {
-			end++
-		}
-		addOrdinal(s.pending[start], end-start)
-	}
-	s.pending, s.counts = s.pending[:0], nil
+	c.hasOpenedLists = true
+	r := findRouteIn(c.listRoutes, row)
+	return r != nil && c.lists[r.segmentIndex].addRow(r, row.GetPosition(), c.applied[row.GetShardIndex()])
 }
 
-// GetMemorySize returns the bytes of the counts that addTerm has not received.
+// GetMemorySize returns the bytes of the counts.
 func (c *ValueCounter) GetMemorySize() (size int) {
-	for _, s := range c.segments {
-		size += 4 * (cap(s.pending) + len(s.counts))
+	for _, s := range c.values {
+		size += 4 * (2*cap(s.ordinals) + len(s.counts))
+	}
+	for _, s := range c.lists {
+		size += 8 * len(s.rows)
 	}
 	return size
 }
 
-// Finish passes the remaining counts to addTerm, and calls yield between them. It returns ErrCorrupt if any count may have been wrong.
-func (c *ValueCounter) Finish(yield func()) error {
-	scratch := acquireScratch()
-	defer scratch.release()
+// ReadSources ends the count, and calls read with the counted rows. shouldContinue is called often during the reads of the sources,
+// whose results are arbitrary once it has returned false. It returns ErrCorrupt if any count may have been wrong.
+func (c *ValueCounter) ReadSources(shouldContinue func() bool, read func([]facet.Source)) error {
+	c.reader.shouldContinue = shouldContinue
 	c.matches.guardReads(func() {
-		for index := range c.segments {
-			if s := &c.segments[index]; s.isOpen {
-				c.flushSegment(s, scratch, yield)
+		var sources []facet.Source
+		for index := range c.values {
+			if s := &c.values[index]; s.finishCounts() {
+				sources = append(sources, s)
 			}
 		}
+		for index := range c.lists {
+			if s := &c.lists[index]; s.rowCount > 0 {
+				sources = append(sources, s)
+			}
+		}
+		read(sources)
 	})
 	return c.matches.GetError()
 }
 
 // Release ends the use of c.
-func (c *ValueCounter) Release() { c.matches.Release() }
+func (c *ValueCounter) Release() {
+	c.matches.Release()
+	c.reader.scratch.release()
+}

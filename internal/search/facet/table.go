@@ -30,6 +30,8 @@ type slot struct {
 	lastList, index uint32
 }
 
+func (s *slot) isEmpty() bool { return s.inline[inlineSize-1] == 0 }
+
 // pendingTerm is an addition that has not reached its slot.
 type pendingTerm struct {
 	hash, rowCount uint64
@@ -45,6 +47,8 @@ type Table struct {
 	termBytes []byte
 	termEnds  []int
 	hashes    []uint64
+	// rowCount counts the calls of AddRow.
+	rowCount uint64
 
 	pending      []pendingTerm
 	pendingBytes []byte
@@ -60,18 +64,18 @@ func (t *Table) getTerm(index uint32) []byte {
 	return t.termBytes[t.termEnds[index-1]:t.termEnds[index]]
 }
 
-// findSlot returns the slot of term, which is not empty. It adds an absent term, so the table must have room for one.
-func (t *Table) findSlot(term []byte, hash uint64) *slot {
-	var inline [inlineSize]byte
+// encodeInline returns the slot.inline of term, which is not empty.
+func encodeInline(term []byte) (inline [inlineSize]byte) {
 	copy(inline[:], term)
 	inline[inlineSize-1] = byte(min(len(term), inlineSize))
+	return inline
+}
+
+// findSlot returns the slot of term, or the empty slot that ends its probe sequence.
+func (t *Table) findSlot(term []byte, hash uint64) *slot {
+	inline := encodeInline(term)
 	for mask, index := uint64(len(t.slots)-1), hash; ; index++ {
-		s := &t.slots[index&mask]
-		if s.inline == inline && (len(term) < inlineSize || t.hashes[s.index] == hash && bytes.Equal(t.getTerm(s.index), term)) {
-			return s
-		} else if s.inline[inlineSize-1] == 0 {
-			s.inline, s.index, t.termBytes = inline, uint32(len(t.hashes)), append(t.termBytes, term...)
-			t.termEnds, t.hashes = append(t.termEnds, len(t.termBytes)), append(t.hashes, hash)
+		if s := &t.slots[index&mask]; s.isEmpty() || s.inline == inline && (len(term) < inlineSize || t.hashes[s.index] == hash && bytes.Equal(t.getTerm(s.index), term)) {
 			return s
 		}
 	}
@@ -89,9 +93,9 @@ func (t *Table) reserveSlots(termCount int) {
 	previous, mask := t.slots, uint64(slotCount-1)
 	t.slots = make([]slot, slotCount)
 	for _, moved := range previous {
-		if moved.inline[inlineSize-1] != 0 {
+		if !moved.isEmpty() {
 			index := t.hashes[moved.index]
-			for t.slots[index&mask].inline[inlineSize-1] != 0 {
+			for !t.slots[index&mask].isEmpty() {
 				index++
 			}
 			t.slots[index&mask] = moved
@@ -117,7 +121,13 @@ func (t *Table) applyPendingTerms() {
 	}
 	start := 0
 	for _, term := range t.pending {
-		if s := t.findSlot(t.pendingBytes[start:term.end], term.hash); term.list == 0 || s.lastList != term.list {
+		text := t.pendingBytes[start:term.end]
+		s := t.findSlot(text, term.hash)
+		if s.isEmpty() {
+			s.inline, s.index, t.termBytes = encodeInline(text), uint32(len(t.hashes)), append(t.termBytes, text...)
+			t.termEnds, t.hashes = append(t.termEnds, len(t.termBytes)), append(t.hashes, term.hash)
+		}
+		if term.list == 0 || s.lastList != term.list {
 			s.rowCount, s.lastList = s.rowCount+term.rowCount, term.list
 		}
 		start = term.end
@@ -132,7 +142,7 @@ func (t *Table) AddTerm(term []byte, rowCount uint64) {
 
 // AddRow counts a row with value once for that scalar, or for each distinct scalar of that list. An object has no values.
 func (t *Table) AddRow(value attributes.Value) {
-	if !value.IsContainer() {
+	if t.rowCount++; !value.IsContainer() {
 		t.addPendingTerm(termquery.AppendScalarTerm(t.pendingBytes, value), 1, 0)
 	} else if value.Kind != attributes.KindObject {
 		t.listCount++
@@ -154,7 +164,7 @@ func (t *Table) ListValues() []Value {
 	t.applyPendingTerms()
 	values, terms := make([]Value, len(t.hashes)), termquery.Term(t.termBytes)
 	for index := range t.slots {
-		if s := &t.slots[index]; s.inline[inlineSize-1] != 0 {
+		if s := &t.slots[index]; !s.isEmpty() {
 			values[s.index].RowCount = s.rowCount
 		}
 	}

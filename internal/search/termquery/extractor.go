@@ -24,7 +24,8 @@ const (
 	KindValues ColumnKind = iota
 	// KindInstants is KindValues, except that a time has the term of its instant.
 	KindInstants
-	// KindElements has, for a list or an object, tagContainer and the terms of its elements or names. A time has both of its terms.
+	// KindElements has, for a list or an object, tagContainer and the terms of its elements or names. An object also has ObjectTerm,
+	// and a time has both of its terms.
 	KindElements
 	// KindWords has the words of a text index, without tags. Only NewWordColumn makes such a column.
 	KindWords
@@ -86,6 +87,9 @@ func (e *Extractor) ExtractTerms(key, encodedAttributes []byte) (terms []byte, e
 		e.addWords(encodedAttributes)
 	case exists && value.IsContainer():
 		if e.endTerm(append(e.terms, tagContainer)); e.column.Kind == KindElements {
+			if value.Kind == attributes.KindObject {
+				e.endTerm(append(e.terms, ObjectTerm...))
+			}
 			for member := range value.Members() {
 				e.addScalar(member)
 			}

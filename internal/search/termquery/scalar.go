@@ -16,8 +16,12 @@ func SplitAttributeName(name string) []string {
 	return strings.Split(name, ".")
 }
 
-// ContainerTerm is the term of every list and object in a single-valued column.
-const ContainerTerm = Term(tagContainer)
+const (
+	// In a single-valued column, AbsentTerm is the term of every row without the attribute, and ContainerTerm that of every list and object.
+	AbsentTerm, ContainerTerm = Term(tagAbsent), Term(tagContainer)
+	// ObjectTerm distinguishes an object from a list in a column of KindElements. No selector looks it up.
+	ObjectTerm = ContainerTerm + "\x01"
+)
 
 // IsScalar reports whether term, from a single-valued column, is that of a string, a number or a boolean.
 func IsScalar(term []byte) bool {

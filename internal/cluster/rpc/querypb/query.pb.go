@@ -2478,10 +2478,12 @@ type CountRequest struct {
 	Text      *TextQuery             `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
 	Facets    []string               `protobuf:"bytes,40,rep,name=facets,proto3" json:"facets,omitempty"`
 	// Each facet has at least its facet_limit most frequent values, and further ones up to about facet_size bytes.
-	FacetLimit    uint32 `protobuf:"varint,41,opt,name=facet_limit,json=facetLimit,proto3" json:"facet_limit,omitempty"`
-	FacetSize     uint32 `protobuf:"varint,42,opt,name=facet_size,json=facetSize,proto3" json:"facet_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FacetLimit uint32 `protobuf:"varint,41,opt,name=facet_limit,json=facetLimit,proto3" json:"facet_limit,omitempty"`
+	FacetSize  uint32 `protobuf:"varint,42,opt,name=facet_size,json=facetSize,proto3" json:"facet_size,omitempty"`
+	// Unless this is set, a facet may also omit all values that are much rarer than those facet_limit.
+	CountsRareValues bool `protobuf:"varint,43,opt,name=counts_rare_values,json=countsRareValues,proto3" json:"counts_rare_values,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CountRequest) Reset() {
@@ -2556,6 +2558,13 @@ func (x *CountRequest) GetFacetSize() uint32 {
 	return 0
 }
 
+func (x *CountRequest) GetCountsRareValues() bool {
+	if x != nil {
+		return x.CountsRareValues
+	}
+	return false
+}
+
 type CountResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Coverage *Coverage              `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
@@ -2626,7 +2635,7 @@ type FacetCounts struct {
 	RowCounts []uint64 `protobuf:"varint,2,rep,packed,name=row_counts,json=rowCounts,proto3" json:"row_counts,omitempty"`
 	// The most rows that an omitted value has. It is zero if no value is omitted.
 	MaxOmittedRowCount uint64 `protobuf:"varint,3,opt,name=max_omitted_row_count,json=maxOmittedRowCount,proto3" json:"max_omitted_row_count,omitempty"`
-	// The facet_size at which no value would be omitted.
+	// About the facet_size at which no value would be omitted.
 	CompleteSize  uint64 `protobuf:"varint,4,opt,name=complete_size,json=completeSize,proto3" json:"complete_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3599,7 +3608,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x15WaitForChangesRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\"L\n" +
 	"\x16WaitForChangesResponse\x122\n" +
-	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\"\xe2\x01\n" +
+	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\"\x90\x02\n" +
 	"\fCountRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06filter\x18\x02 \x01(\tR\x06filter\x12+\n" +
@@ -3608,7 +3617,8 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\vfacet_limit\x18) \x01(\rR\n" +
 	"facetLimit\x12\x1d\n" +
 	"\n" +
-	"facet_size\x18* \x01(\rR\tfacetSize\"\x93\x01\n" +
+	"facet_size\x18* \x01(\rR\tfacetSize\x12,\n" +
+	"\x12counts_rare_values\x18+ \x01(\bR\x10countsRareValues\"\x93\x01\n" +
 	"\rCountResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x121\n" +

@@ -889,6 +889,7 @@ func (m *CountRequest) CloneVT() *CountRequest {
 	r.Text = m.Text.CloneVT()
 	r.FacetLimit = m.FacetLimit
 	r.FacetSize = m.FacetSize
+	r.CountsRareValues = m.CountsRareValues
 	if rhs := m.Facets; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2452,6 +2453,9 @@ func (this *CountRequest) EqualVT(that *CountRequest) bool {
 		return false
 	}
 	if this.FacetSize != that.FacetSize {
+		return false
+	}
+	if this.CountsRareValues != that.CountsRareValues {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5294,6 +5298,18 @@ func (m *CountRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountsRareValues {
+		i--
+		if m.CountsRareValues {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.FacetSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FacetSize))
 		i--
@@ -7034,6 +7050,9 @@ func (m *CountRequest) SizeVT() (n int) {
 	}
 	if m.FacetSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FacetSize))
+	}
+	if m.CountsRareValues {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13806,6 +13825,26 @@ func (m *CountRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsRareValues", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountsRareValues = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22162,6 +22201,26 @@ func (m *CountRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsRareValues", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountsRareValues = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
