@@ -43,7 +43,9 @@ func newChangesCommand() *cobra.Command {
 		}
 		table := [][]any{{"KEY", "CHANGE", "VERSION", "ATTRIBUTES", "VECTOR"}}
 		for page, err := range c.ChangePages(ctx, arguments[0], query, read.getOptions()...) {
-			if err != nil {
+			if *isFollowing && ctx.Err() != nil {
+				return nil
+			} else if err != nil {
 				return err
 			}
 			if *isFollowing && len(page.Changes) == 0 && page.NextCursor == query.Cursor {
