@@ -98,3 +98,16 @@ func TestLongPollDoesNotRepeatFailedCallsAtOnce(t *testing.T) {
 	require.True(t, page.IsCaughtUp)
 	require.LessOrEqual(t, callCount.Load(), int64(2), "one call for each replica")
 }
+
+func TestShutdownEndsALongPollWithAnEmptyPage(t *testing.T) {
+	gateway, _ := startFeedGateway(t)
+	gateway.setFaults(fakeFaults{interceptCall: func(_ context.Context, _ string, request any) error {
+		if _, isWait := request.(*querypb.WaitForChangesRequest); isWait {
+			go gateway.stop()
+		}
+		return nil
+	}})
+	page, err := gateway.client.Changes(t.Context(), &veclogv1.ChangesRequest{Collection: "feed", Wait: durationpb.New(time.Minute)})
+	require.NoError(t, err)
+	require.True(t, page.IsCaughtUp)
+}

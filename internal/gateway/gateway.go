@@ -157,6 +157,7 @@ func registerGateway(ctx context.Context, runtime *node.Runtime) error {
 
 // publicServers holds the two transports of one service.
 type publicServers struct {
+	api      *service.Service
 	grpc     *grpc.Server
 	http     *http.Server
 	health   *health.Server
@@ -169,7 +170,7 @@ func newPublicServers(api *service.Service, allowedHosts []string, policy securi
 		return nil, err
 	}
 	healthServer, draining := health.NewServer(), make(chan struct{})
-	return &publicServers{grpcapi.NewServer(api, healthServer, policy, timeouts, draining), httpServer, healthServer, draining}, nil
+	return &publicServers{api, grpcapi.NewServer(api, healthServer, policy, timeouts, draining), httpServer, healthServer, draining}, nil
 }
 
 // serve blocks until ctx ends or a listener fails, and then until the requests in flight have finished.
@@ -189,6 +190,7 @@ func (s *publicServers) serve(ctx context.Context, grpcListener, httpListener ne
 func (s *publicServers) shutDown() {
 	s.health.Shutdown()
 	close(s.draining)
+	s.api.EndLongPolls()
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	context.AfterFunc(ctx, s.grpc.Stop)

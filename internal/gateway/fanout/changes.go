@@ -77,9 +77,14 @@ func (f *ChangeFeed) ReadHeads(ctx context.Context, isFirstPage bool, waitEndTim
 		if f.GetRemainingCount() > 0 || !time.Now().Before(waitEndTime) {
 			return nil
 		}
-		f.waitForChanges(ctx, min(time.Until(waitEndTime), maxChangeWait))
+		if isEnded := f.waitForChanges(ctx, min(time.Until(waitEndTime), maxChangeWait)); isEnded {
+			return nil
+		}
 	}
 }
+
+// EndLongPolls makes every present and later wait for changes return an empty page. It may be called once.
+func (r *Reader) EndLongPolls() { close(r.longPollsEnded) }
 
 func (f *ChangeFeed) raiseHeads(coverage *querypb.Coverage) {
 	for offset, shardIndex := range coverage.GetShards() {
@@ -96,8 +101,8 @@ func (f *ChangeFeed) GetRemainingCount() (count uint64) {
 	return count
 }
 
-// waitForChanges asks every replica, so one that fails or lags does not delay the consumer.
-func (f *ChangeFeed) waitForChanges(ctx context.Context, timeout time.Duration) {
+// waitForChanges asks every replica, so one that fails or lags does not delay the consumer. isEnded follows EndLongPolls.
+func (f *ChangeFeed) waitForChanges(ctx context.Context, timeout time.Duration) (isEnded bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	selections, routes := map[string]*querypb.Selection{}, f.Reader.getRoutes(f.Route.Collection)
@@ -129,7 +134,10 @@ func (f *ChangeFeed) waitForChanges(ctx context.Context, timeout time.Duration) 
 	case coverage := <-results:
 		f.raiseHeads(coverage)
 	case <-ctx.Done():
+	case <-f.Reader.longPollsEnded:
+		return true
 	}
+	return false
 }
 
 // allocateLimits returns the indexes of the shards that a page reads, in rotation order, and their limits by index.

@@ -29,11 +29,16 @@ type Reader struct {
 	// Until strongReadDeadline all reads are strong: the positions that this gateway served before a restart are
 	// lost, and a fresh view may not include them yet.
 	strongReadDeadline time.Time
+	// longPollsEnded is closed by EndLongPolls.
+	longPollsEnded chan struct{}
 }
 
 // NewReader returns a reader whose reads are all strong until strongReadDeadline. goroutines may be nil.
 func NewReader(cluster *backend.Cluster, goroutines *goroutinepool.Pool, strongReadDeadline time.Time) *Reader {
-	return &Reader{Cluster: cluster, health: newReplicaHealth(cluster.Connect), goroutines: goroutines, strongReadDeadline: strongReadDeadline}
+	return &Reader{
+		Cluster: cluster, health: newReplicaHealth(cluster.Connect), goroutines: goroutines, strongReadDeadline: strongReadDeadline,
+		longPollsEnded: make(chan struct{}),
+	}
 }
 
 // Request holds the fields that search, get and count share.

@@ -29,6 +29,8 @@ type Service struct {
 	SnapshotService *SnapshotService
 	RecallSearcher  recallmeter.Searcher
 	InsertWaiter    admission.InsertWaiter
+	// EndLongPolls keeps waits for changes from delaying a shutdown. It may be called once.
+	EndLongPolls func()
 }
 
 // New returns a service. Its table is all that the gRPC and HTTP adapters know of a unary call, besides http.yaml.
@@ -114,7 +116,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 	}
 	writer.insertCalls, writer.updateCalls, writer.deleteCalls = methods["Insert"].calls, methods["Update"].calls, methods["Delete"].calls
 	return &Service{
-		Methods: methods, Writer: writer, SnapshotService: snapshotService,
+		Methods: methods, Writer: writer, SnapshotService: snapshotService, EndLongPolls: fanOut.EndLongPolls,
 		RecallSearcher: recallSearcher{reader, admission.NewPool(factory, "recall", maxInFlightBytes)},
 		InsertWaiter:   admission.InsertWaiter{Pool: admission.NewPool(factory, "waiting_insert", waitingMemoryFactor*maxInFlightBytes)},
 	}
