@@ -74,6 +74,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [client-failover](client-failover.md) | Probes, retries and sessions in the client | Current |
 | [python-client](python-client.md) | Python's insert rate, and forks | Current |
 | [python-asyncio](python-asyncio.md) | One implementation for both Python clients | Current |
+| [change-feed](change-feed.md) | Retained tombstones, and a feed from the views | Current |
 
 ## Storage
 
