@@ -111,6 +111,8 @@ check-alerts:
 
 generate: bin/tools/buf
 	bin/tools/buf generate
+	$(GO) run ./tools/openapi api/veclogv1/veclog.swagger.json api/veclogv1/openapi.json
+	rm api/veclogv1/veclog.swagger.json
 
 bin/tools/buf: tools/buf/go.mod
 	GOBIN=$(CURDIR)/bin/tools $(GO) -C tools/buf install tool

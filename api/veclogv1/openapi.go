@@ -2,7 +2,7 @@ package veclogv1
 
 import _ "embed"
 
-// OpenAPI is the OpenAPI 2.0 description of the HTTP/JSON API.
+// OpenAPI is the OpenAPI 3 description of the HTTP/JSON API.
 //
-//go:embed veclog.swagger.json
+//go:embed openapi.json
 var OpenAPI string

@@ -8,12 +8,3 @@ openapiOptions:
           default:
             description: An error.
             schema: {jsonSchema: {ref: .veclog.v1.ErrorDetail}}
-        securityDefinitions:
-          security:
-            apiKey:
-              type: TYPE_API_KEY
-              in: IN_HEADER
-              name: Authorization
-              description: '"Bearer KEY", on a cluster with API keys.'
-        security:
-          - securityRequirement: {apiKey: {}}

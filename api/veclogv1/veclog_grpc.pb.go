@@ -119,7 +119,7 @@ type VeclogClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Returns one page of the rows that match a filter. All pages together hold each key that lives throughout them once.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
-	// Returns the number of live keys, or of those that match a filter.
+	// Returns the number of live keys, or of those that match a filter and a text, and their facets.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 	// Returns the next page of the change feed of a collection with a tombstone_retention. It fails with OUT_OF_RANGE,
 	// or HTTP status 410, if the cursor may have missed a delete or belongs to another collection.
@@ -737,7 +737,7 @@ type VeclogServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Returns one page of the rows that match a filter. All pages together hold each key that lives throughout them once.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
-	// Returns the number of live keys, or of those that match a filter.
+	// Returns the number of live keys, or of those that match a filter and a text, and their facets.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
 	// Returns the next page of the change feed of a collection with a tombstone_retention. It fails with OUT_OF_RANGE,
 	// or HTTP status 410, if the cursor may have missed a delete or belongs to another collection.

@@ -60,3 +60,10 @@ func TestOpenAPIListsEveryCall(t *testing.T) {
 		require.Equal(t, !slices.Contains(objectTransferMethods, method.MethodName), slices.Contains(operationIDs, any(method.MethodName)), method.MethodName)
 	}
 }
+
+func TestOpenAPIDescribesOnlyWhatHTTPAccepts(t *testing.T) {
+	require.Contains(t, veclogv1.OpenAPI, `"openapi": "3.`)
+	for _, refused := range []string{`"in": "query"`, `"in": "body"`, `"exact_integers":`, "#/definitions/"} {
+		require.NotContains(t, veclogv1.OpenAPI, refused)
+	}
+}
