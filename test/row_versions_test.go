@@ -187,6 +187,26 @@ func TestVersionsSurviveTruncationSnapshotsAndBackups(t *testing.T) {
 	}
 }
 
+func TestRecoverKeepsUnsealedVersions(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	name := cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1, SealInterval: manualSealInterval, TombstoneRetention: time.Hour}).Name
+	// With log-1 down, log-0 holds every acknowledged row.
+	cluster.KillNodes("log-1")
+	insertRows(t, cluster.Client, name, makePhoto("plain", nil))
+	_, err := cluster.Client.Delete(t.Context(), name, []string{"deleted"}, client.WithVersions(5))
+	require.NoError(t, err)
+	cluster.KillNodes("log-2")
+	cluster.DeleteNodeData("log-1")
+	require.NoError(t, cluster.LaunchNode("log-1"))
+	_, err = runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
+
+	recovered := cluster.NewClient(client.Config{})
+	insertRows(t, recovered, name, makePhoto("deleted", nil))
+	require.EqualValues(t, 5, getRows(t, recovered, name, "deleted")[0].Version)
+}
+
 // runWithNotices returns the standard output and the standard error of a command that succeeds.
 func runWithNotices(t *testing.T, cluster *harness.Cluster, arguments ...string) string {
 	command := exec.CommandContext(t.Context(), harness.GetBinary(t), append(arguments, "--address", cluster.GetGRPCAddresses()[0])...)
