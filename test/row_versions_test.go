@@ -103,6 +103,31 @@ func TestPlainWritesNeedNoQueryNodeUntilTheFirstVersion(t *testing.T) {
 	}
 }
 
+func TestVersionedWriteWaitsForAQueryNodeUntilItsDeadline(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{})
+	name := cluster.CreateCollection(client.Collection{Dimension: 1, TombstoneRetention: time.Hour}).Name
+	insertVersion := func(ctx context.Context, version uint64) error {
+		_, err := cluster.NewClient(client.Config{}).Insert(ctx, name, []client.Row{{Key: "a", Vector: []float32{1}, Version: version}}, client.WithoutRetries())
+		return err
+	}
+	cluster.PauseNodes("query")
+	ctx := harness.NewContext(t)
+	waitForResult := startInBackground(func() error { return insertVersion(ctx, 1) })
+	// The first timeout ends a write during the read that it shares with others, and the second after that has failed.
+	for _, timeout := range []time.Duration{500 * time.Millisecond, 3 * time.Second} {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		require.Error(t, insertVersion(ctx, 9))
+		cancel()
+	}
+	cluster.ResumeNodes("query")
+	require.NoError(t, waitForResult())
+	stored, err := cluster.Client.Get(ctx, name, []string{"a"}, client.WithStrongConsistency())
+	require.NoError(t, err)
+	require.Len(t, stored.Rows, 1)
+	harness.WaitUntil(t, "the gateway has ended every write", func() bool { return cluster.SumMetric("gateway", "veclog_gateway_in_flight_bytes") == 0 })
+}
+
 func TestVersionedStreamUnderFaults(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{GatewayCount: 2, ExtraFlags: map[string][]string{"flush": {"--purge-delay=1s", "--gc-grace-period=1s"}}})

@@ -71,7 +71,7 @@ type part struct {
 	mayCommit bool
 }
 
-// execution is one call of Run. Its fields but computeTime are immutable, and a part belongs to one goroutine at a time.
+// execution is one call of Run. Its fields but computeTime and readsAlone are immutable, and a part belongs to one goroutine at a time.
 type execution struct {
 	*Executor
 	target  *backend.Collection
@@ -81,6 +81,8 @@ type execution struct {
 	ageTime clock.Instant
 	// computeTime is the total duration of the ended time slices.
 	computeTime atomic.Int64
+	// readsAlone is set after a shared read has failed.
+	readsAlone bool
 }
 
 // Run executes request under the identity in header. It grows the reservation of ctx, which holds heldBytes, by the
@@ -91,12 +93,25 @@ func (e *Executor) Run(ctx context.Context, target *backend.Collection, request 
 	if target.ScopeError != nil {
 		return x.findRecordedOutcome(ctx, parts)
 	}
+	return x.writeParts(ctx, parts, heldBytes)
+}
+
+func (x *execution) writeParts(ctx context.Context, parts []*part, heldBytes int) (Outcome, error) {
 	if err := x.computeFirstWrites(ctx, parts, heldBytes); err != nil {
 		return Outcome{}, err
 	}
-	if err := x.appendFirstWrites(ctx, listPending(parts)); err != nil {
-		return Outcome{}, err
+	if pending := listPending(parts); len(pending) > 0 {
+		permit, err := x.admitFirstWrites(pending)
+		if err != nil {
+			return Outcome{}, err
+		}
+		x.appendWrites(ctx, pending, false)
+		x.releasePermit(permit, pending)
 	}
+	return x.retryStaleWrites(ctx, parts), nil
+}
+
+func (x *execution) retryStaleWrites(ctx context.Context, parts []*part) Outcome {
 	var retries sync.WaitGroup
 	for _, stale := range listPending(parts) {
 		retries.Go(func() {
@@ -107,7 +122,7 @@ func (e *Executor) Run(ctx context.Context, target *backend.Collection, request 
 		})
 	}
 	retries.Wait()
-	return buildOutcome(parts), nil
+	return buildOutcome(parts)
 }
 
 // findRecordedOutcome asks only the log's retry table, so that neither the answer nor its timing depends on a stored row.
@@ -122,6 +137,9 @@ func (x *execution) findRecordedOutcome(ctx context.Context, parts []*part) (Out
 }
 
 func splitRows(rows []record.Row, shardCount uint32) []*part {
+	if len(rows) == 1 {
+		return []*part{{shardIndex: shard.RouteKey(string(rows[0].Key), shardCount), rowIndexes: []int{0}}}
+	}
 	rowIndexes := map[uint32][]int{}
 	for index := range rows {
 		shardIndex := shard.RouteKey(string(rows[index].Key), shardCount)
@@ -201,34 +219,33 @@ type byteCount int
 
 func (c byteCount) SizeVT() int { return int(c) }
 
-// appendFirstWrites passes inserts and updates through the insert gate. Their permit covers only this append, because
+// admitFirstWrites passes inserts and updates through the insert gate. Their permit covers only the first append, because
 // a wait for a query node or for a hot key says nothing about the log, and must not cause refusals of other inserts.
-func (x *execution) appendFirstWrites(ctx context.Context, parts []*part) (err error) {
-	if len(parts) == 0 {
-		return nil
+func (x *execution) admitFirstWrites(parts []*part) (admission.Permit, error) {
+	if x.request.Rows[0].Deleted {
+		return admission.Permit{}, nil
 	}
-	var permit admission.Permit
-	if !x.request.Rows[0].Deleted {
-		size := admission.RequestOverheadBytes
-		for _, p := range parts {
-			size += p.write.EncodedSize()
-		}
-		permit, err = x.target.InsertGate.Admit(time.Now(), size, func(yield func(uint32) bool) {
-			for index := 0; index < len(parts) && yield(parts[index].shardIndex); {
-				index++
-			}
-		}, nil)
-		if err != nil {
-			return err
-		}
+	size := admission.RequestOverheadBytes
+	for _, p := range parts {
+		size += p.write.EncodedSize()
 	}
-	x.appendWrites(ctx, parts, false)
+	return x.target.InsertGate.Admit(time.Now(), size, func(yield func(uint32) bool) {
+		for index := 0; index < len(parts) && yield(parts[index].shardIndex); {
+			index++
+		}
+	}, nil)
+}
+
+func (x *execution) releasePermit(permit admission.Permit, parts []*part) {
 	x.target.InsertGate.Release(permit, time.Now(), !slices.ContainsFunc(parts, func(p *part) bool { return p.result.Err != nil }))
-	return nil
 }
 
 // appendWrites makes one attempt for each of parts.
 func (x *execution) appendWrites(ctx context.Context, parts []*part, reserveKeys bool) {
+	recordResults(parts, x.reader.Log.Append(ctx, x.target.Schema, x.buildWrites(parts, reserveKeys)))
+}
+
+func (x *execution) buildWrites(parts []*part, reserveKeys bool) []logclient.Write {
 	writes := make([]logclient.Write, len(parts))
 	for index, p := range parts {
 		write := p.write
@@ -238,7 +255,11 @@ func (x *execution) appendWrites(ctx context.Context, parts []*part, reserveKeys
 		write.WriteHeader, write.Condition.ReserveKeys, write.Parent = x.header, reserveKeys, x.request.Parent
 		writes[index] = logclient.Write{Shard: p.shardIndex, Write: write, AgeTime: x.ageTime}
 	}
-	for index, result := range x.reader.Log.Append(ctx, x.target.Schema, writes) {
+	return writes
+}
+
+func recordResults(parts []*part, results []logclient.AppendResult) {
+	for index, result := range results {
 		p := parts[index]
 		p.result, p.isDone, p.mayCommit = result, !result.Condition.GetIsStale(), p.mayCommit || result.MayCommit
 		p.minimumPosition = max(p.minimumPosition, result.Position)

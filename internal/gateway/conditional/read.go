@@ -42,30 +42,41 @@ func (x *execution) computeWrites(ctx context.Context, parts []*part, reservatio
 	return nil
 }
 
-func (x *execution) computeGroup(ctx context.Context, parts []*part, reservation *fanout.RowReservation) error {
-	var keys []string
+func (x *execution) listKeys(parts []*part) (keys []string) {
 	for _, p := range parts {
 		for _, rowIndex := range p.rowIndexes {
 			keys = append(keys, string(x.request.Rows[rowIndex].Key))
 		}
 	}
-	stored, err := x.readKeys(ctx, parts, keys, reservation)
+	return keys
+}
+
+func (x *execution) computeGroup(ctx context.Context, parts []*part, reservation *fanout.RowReservation) error {
+	stored, err := x.readKeys(ctx, parts, x.listKeys(parts), reservation)
 	if err != nil {
 		return err
 	}
+	x.computeParts(ctx, parts, &stored)
+	return ctx.Err()
+}
+
+func (x *execution) computeParts(ctx context.Context, parts []*part, stored *storedRows) {
 	slice := timeSlice{execution: x}
 	defer slice.end()
 	for _, p := range parts {
 		p.write, p.computeErr = x.request.computeWrite(ctx, p.rowIndexes, stored.rows, &slice)
 		p.write.Condition.ReadPosition = stored.positions[p.shardIndex]
 	}
-	return ctx.Err()
+}
+
+func (x *execution) getQueueID() queueID {
+	return queueID{x.target, x.getReadVectorSize() == 0, !x.request.readsAttributes()}
 }
 
 // readKeys shares the read with other writes if it is small and need not wait for a position.
 func (x *execution) readKeys(ctx context.Context, parts []*part, keys []string, reservation *fanout.RowReservation) (storedRows, error) {
-	id := queueID{x.target, x.getReadVectorSize() == 0, !x.request.readsAttributes()}
-	if len(keys) <= maxBatchedRequestSize && !slices.ContainsFunc(parts, func(p *part) bool { return p.minimumPosition > 0 }) {
+	id := x.getQueueID()
+	if len(keys) <= MaxBatchedRowCount && !x.readsAlone && !slices.ContainsFunc(parts, func(p *part) bool { return p.minimumPosition > 0 }) {
 		if shared, err := x.batcher.read(ctx, id, keys); err != nil {
 			return storedRows{}, err
 		} else if shared != nil {

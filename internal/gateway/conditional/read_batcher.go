@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxBatchedRequestSize is the most keys of a request that shares its read. A larger one amortizes its own.
-	maxBatchedRequestSize = 32
+	// MaxBatchedRowCount is the most keys of a request that shares its read. A larger one amortizes its own.
+	MaxBatchedRowCount = 32
 	// maxBatchKeyCount keeps the largest rows within one response.
 	maxBatchKeyCount = 1024
 	// maxQueuedBatchCount turns an overload of the query nodes into refusals.
@@ -42,15 +42,16 @@ type readBatch struct {
 	// rows is set before done is closed. It stays nil if the read fails.
 	rows *storedRows
 	done chan struct{}
+	// started holds the writes that do not wait for done.
+	started []*startedWrite
 }
 
 // read returns rows that include those of keys and must not be modified. It returns nil without an error if the shared
 // read has failed, perhaps for another write's shard, so that the caller must read alone.
 func (b *readBatcher) read(ctx context.Context, id queueID, keys []string) (*storedRows, error) {
-	batch := b.joinBatch(id, keys)
-	if batch == nil {
-		return nil, apierror.New(codes.ResourceExhausted, "collection %q is overloaded: about %d keys of conditional writes wait for the query nodes",
-			id.target.Schema.Name, maxQueuedBatchCount*maxBatchKeyCount)
+	batch, err := b.joinBatch(id, keys, nil)
+	if err != nil {
+		return nil, err
 	}
 	select {
 	case <-batch.done:
@@ -60,14 +61,15 @@ func (b *readBatcher) read(ctx context.Context, id queueID, keys []string) (*sto
 	}
 }
 
-// joinBatch returns nil if the queue is full.
-func (b *readBatcher) joinBatch(id queueID, keys []string) *readBatch {
+// joinBatch fails if the queue is full. Unless started is nil, its finishRead is called with the batch's rows.
+func (b *readBatcher) joinBatch(id queueID, keys []string, started *startedWrite) (*readBatch, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	queue, isDraining := b.queues[id]
 	if len(queue) == 0 || len(queue[len(queue)-1].keys)+len(keys) > maxBatchKeyCount {
 		if len(queue) == maxQueuedBatchCount {
-			return nil
+			return nil, apierror.New(codes.ResourceExhausted, "collection %q is overloaded: about %d keys of conditional writes wait for the query nodes",
+				id.target.Schema.Name, maxQueuedBatchCount*maxBatchKeyCount)
 		}
 		queue = append(queue, &readBatch{done: make(chan struct{})})
 		b.queues[id] = queue
@@ -77,7 +79,10 @@ func (b *readBatcher) joinBatch(id queueID, keys []string) *readBatch {
 	}
 	last := queue[len(queue)-1]
 	last.keys = append(last.keys, keys...)
-	return last
+	if started != nil {
+		last.started = append(last.started, started)
+	}
+	return last, nil
 }
 
 // drainQueue fails the waiting batches together with a failed one, since each would take batchTimeout to fail in turn.
@@ -92,7 +97,14 @@ func (b *readBatcher) drainQueue(id queueID) {
 			}
 			cancel()
 		}
-		close(batch.done)
+		if close(batch.done); len(batch.started) > 0 {
+			// The next read overlaps these appends.
+			go func() {
+				for _, started := range batch.started {
+					started.finishRead(batch.rows)
+				}
+			}()
+		}
 	}
 }
 

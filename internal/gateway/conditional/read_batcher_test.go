@@ -31,7 +31,7 @@ func TestReadsShareBatchesAndSurviveAnUnavailableShard(t *testing.T) {
 		run := func(firstKey string, followerCount int) map[string]int {
 			outcomes, counts := make(chan string), map[string]int{}
 			for index := range 1 + followerCount {
-				keys := make([]string, maxBatchedRequestSize)
+				keys := make([]string, MaxBatchedRowCount)
 				if index == 0 {
 					keys = []string{firstKey}
 				}

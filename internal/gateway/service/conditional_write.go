@@ -24,9 +24,11 @@ import (
 
 // dependsOnStoredRows reports whether request needs a read before its append.
 func dependsOnStoredRows(request WriteRequest, target *backend.Collection) bool {
-	if (target.HasVersions.Load() || hasVersions(request)) && !isMirrored(request) {
-		return true
-	}
+	return needsMoreThanVersions(request) || (target.HasVersions.Load() || hasVersions(request)) && !isMirrored(request)
+}
+
+// needsMoreThanVersions reports whether request needs more of the stored rows than their versions.
+func needsMoreThanVersions(request WriteRequest) bool {
 	switch typed := request.(type) {
 	case *decode.Insert:
 		return typed.Condition != "" || typed.MustExist
@@ -58,34 +60,85 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 	}
 	parsed, err := parseConditionalWrite(ctx, request, target)
 	if err == nil {
-		err = cmp.Or(w.checkRowFormats(parsed.Rows), w.admitVersions(ctx, target, request))
+		err = w.admitConditionalWrite(ctx, target, request, parsed)
 	}
 	if err != nil {
 		return nil, err
 	}
-	prepared := preparedWrite{target: target, calls: w.getCalls(request), attempt: *attempt, rows: parsed.Rows}
-	header := w.identities.BeginWrite(target, &prepared.attempt, parsed.ExtendHash(hashRows(parsed.Rows)))
-	prepared.setWrites(header, attempt.ReceiptTime)
-	if parsed.Operation != conditional.Delete {
-		err = target.InsertGate.CheckOpen(time.Now())
-	}
-	if err == nil {
-		err = w.identities.BindRequestID(ctx, target, attempt, header, parsed.Operation != conditional.Delete)
-	}
+	prepared, header := w.prepareConditionalWrite(target, request, attempt, parsed)
 	var outcome conditional.Outcome
-	if err == nil {
+	if err = w.identities.BindRequestID(ctx, target, attempt, header, parsed.Operation != conditional.Delete); err == nil {
 		outcome, err = w.executor.Run(ctx, target, parsed, header, attempt.ReceiptTime, heldBytes)
 	}
-	if err != nil {
-		w.releaseWrite(&prepared, false)
-		return nil, apierror.RefuseAllRows(err, len(parsed.Rows))
+	return w.finishConditionalWrite(prepared, outcome, err)
+}
+
+// startConditionalWrite is StartWrite for a request that dependsOnStoredRows. It starts a small insert or delete that needs
+// only the versions of its keys. It leaves any other request, and every refusal, to WriteRows.
+func (w *Writer) startConditionalWrite(target *backend.Collection, request WriteRequest, attempt *identity.Attempt,
+	callReservation *admission.Reservation, onDone func(*veclogv1.WriteResponse, error),
+) (abort func(cause error), _ error) {
+	// Without a retention, checkRetention would wait for the meta nodes.
+	if needsMoreThanVersions(request) || countWrittenRows(request) > conditional.MaxBatchedRowCount || w.Catalog.GetState().GetTombstoneRetention(target.Schema.Id) == 0 {
+		return nil, ErrMustBlock
 	}
-	response, err := w.finishWrite(&prepared, outcome.Results)
+	parsed, err := parseConditionalWrite(context.Background(), request, target)
+	if err != nil || w.checkRowFormats(parsed.Rows) != nil || w.checkNotFenced(target, attempt.HasExpectedID) != nil || checkInsertGate(target, parsed) != nil {
+		return nil, ErrMustBlock
+	}
+	reservation := w.conditionalPool.NewReservation()
+	if reservation.GrowTo(max(callReservation.GetSize(), countHeldBytes(request, target))) != nil {
+		return nil, ErrMustBlock
+	}
+	callReservation.Release()
+	prepared, header := w.prepareConditionalWrite(target, request, attempt, parsed)
+	return w.executor.Start(target, parsed, header, attempt.ReceiptTime, &reservation, func(outcome conditional.Outcome, err error) {
+		response, err := w.finishConditionalWrite(prepared, outcome, err)
+		reservation.Release()
+		onDone(response, w.identities.ReplaceExpiredTicket(&prepared.attempt, err))
+	}), nil
+}
+
+func (w *Writer) admitConditionalWrite(ctx context.Context, target *backend.Collection, request WriteRequest, parsed *conditional.Request) error {
+	if err := w.checkRowFormats(parsed.Rows); err != nil {
+		return err
+	}
+	if err := cmp.Or(w.checkRetention(ctx, target, request), checkInsertGate(target, parsed)); err != nil {
+		return apierror.RefuseAllRows(err, len(parsed.Rows))
+	}
+	return nil
+}
+
+func checkInsertGate(target *backend.Collection, parsed *conditional.Request) error {
+	if parsed.Operation == conditional.Delete {
+		return nil
+	}
+	return target.InsertGate.CheckOpen(time.Now())
+}
+
+// prepareConditionalWrite must be followed by finishConditionalWrite.
+func (w *Writer) prepareConditionalWrite(target *backend.Collection, request WriteRequest, attempt *identity.Attempt, parsed *conditional.Request) (*preparedWrite, record.WriteHeader) {
+	if !target.HasVersions.Load() && hasVersions(request) {
+		target.HasVersions.Store(true)
+	}
+	prepared := &preparedWrite{target: target, calls: w.getCalls(request), attempt: *attempt, rows: parsed.Rows}
+	header := w.identities.BeginWrite(target, &prepared.attempt, parsed.ExtendHash(hashRows(parsed.Rows)))
+	prepared.setWrites(header, attempt.ReceiptTime)
+	return prepared, header
+}
+
+// finishConditionalWrite takes the results of the executor, and does not block.
+func (w *Writer) finishConditionalWrite(prepared *preparedWrite, outcome conditional.Outcome, err error) (*veclogv1.WriteResponse, error) {
+	if err != nil {
+		w.releaseWrite(prepared, false)
+		return nil, apierror.RefuseAllRows(err, len(prepared.rows))
+	}
+	response, err := w.finishWrite(prepared, outcome.Results)
 	if err != nil {
 		return nil, err
 	}
 	for _, rowIndex := range outcome.SkippedRows {
-		response.SkippedKeys = append(response.SkippedKeys, string(parsed.Rows[rowIndex].Key))
+		response.SkippedKeys = append(response.SkippedKeys, string(prepared.rows[rowIndex].Key))
 	}
 	response.ShardPositions = slices.DeleteFunc(response.ShardPositions, func(entry *veclogv1.ShardPosition) bool {
 		_, isUnwritten := slices.BinarySearch(outcome.UnwrittenShards, entry.Shard)

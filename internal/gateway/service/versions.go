@@ -37,18 +37,12 @@ func newZeroVersionError(pathFormat string, index int, key string) error {
 	return apierror.NewInvalid("%s: value is 0, expected an integer above 0 (key %.64q)", fmt.Sprintf(pathFormat, index), key)
 }
 
-// admitVersions refuses versions unless the tombstones of target are retained. A delete would otherwise forget its version.
-func (w *Writer) admitVersions(ctx context.Context, target *backend.Collection, request WriteRequest) error {
+// checkRetention refuses versions unless the tombstones of target are retained. A delete would otherwise forget its version.
+func (w *Writer) checkRetention(ctx context.Context, target *backend.Collection, request WriteRequest) error {
 	if !hasVersions(request) || target.ScopeError != nil {
 		return nil
 	}
-	if err := w.RequireTombstoneRetention(ctx, target, "a write with versions"); err != nil {
-		return apierror.RefuseAllRows(err, countWrittenRows(request))
-	}
-	if !target.HasVersions.Load() {
-		target.HasVersions.Store(true)
-	}
-	return nil
+	return w.RequireTombstoneRetention(ctx, target, "a write with versions")
 }
 
 func requiresVersions(result logclient.AppendResult) bool {

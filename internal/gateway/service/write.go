@@ -133,15 +133,18 @@ func (w *Writer) writeUnconditionally(ctx context.Context, target *backend.Colle
 }
 
 // StartWrite is WriteRows without blocking. Unless it returns an error, it calls onDone once, at the latest soon after abort.
-// It returns ErrMustBlock, and does nothing, for a request that needs more than one append: the meta nodes, a read or a control write.
+// It returns ErrMustBlock, and does nothing, for a request that needs the meta nodes, a control write, or a read of more than versions.
 func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reservation, now time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
 	attempt, err := w.identities.ParseAttempt(request)
 	if err != nil {
 		return nil, err
 	}
 	target := w.Collections.FindCached(request.GetCollection())
-	if target == nil || !target.MatchesID(request.GetExpectedId()) || attempt.NeedsControlWrites() || !w.Collections.IsWritable(target) || dependsOnStoredRows(request, target) {
+	if target == nil || !target.MatchesID(request.GetExpectedId()) || attempt.NeedsControlWrites() || !w.Collections.IsWritable(target) {
 		return nil, ErrMustBlock
+	}
+	if dependsOnStoredRows(request, target) {
+		return w.startConditionalWrite(target, request, &attempt, reservation, onDone)
 	}
 	prepared, err := w.prepareWrite(target, request, &attempt, reservation, now)
 	if err != nil {

@@ -71,16 +71,30 @@ func (s *VersionStream) RunStep(ctx context.Context, c *client.Client) error {
 		if len(events) == 0 {
 			return nil
 		}
-		checkOutcome := s.history.BeginWrite(events)
-		result, err := sendEvents(ctx, c, s.collection, events, events[0].IsDelete())
-		if err == nil {
-			checkOutcome(result.SkippedKeys)
-		}
-		return err
+		return s.deliverEvents(ctx, c, events)
 	}
 }
 
-func sendEvents(ctx context.Context, c *client.Client, collection string, events []checker.VersionedEvent, isDelete bool) (client.WriteResult, error) {
+// deliverEvents resends events until a call succeeds. With a request ID, all calls are one write. Otherwise each is a new one.
+func (s *VersionStream) deliverEvents(ctx context.Context, c *client.Client, events []checker.VersionedEvent) error {
+	var options []client.WriteOption
+	if mathrand.IntN(2) == 0 {
+		options = append(options, client.WithRequestID(rand.Text()))
+	}
+	var checkOutcome func(skippedKeys []string)
+	result, err := repeatUntilDefinite(ctx, func(ctx context.Context) (client.WriteResult, error) {
+		if checkOutcome == nil || len(options) == 0 {
+			checkOutcome = s.history.BeginWrite(events)
+		}
+		return sendEvents(ctx, c, s.collection, events, events[0].IsDelete(), options...)
+	})
+	if err == nil {
+		checkOutcome(result.SkippedKeys)
+	}
+	return err
+}
+
+func sendEvents(ctx context.Context, c *client.Client, collection string, events []checker.VersionedEvent, isDelete bool, options ...client.WriteOption) (client.WriteResult, error) {
 	var rows []client.Row
 	var keys []string
 	var versions []uint64
@@ -88,13 +102,10 @@ func sendEvents(ctx context.Context, c *client.Client, collection string, events
 		rows = append(rows, client.Row{Key: event.Key, Vector: []float32{float32(event.Version - firstStreamVersion)}, Version: event.Version})
 		keys, versions = append(keys, event.Key), append(versions, event.Version)
 	}
-	requestID := client.WithRequestID(rand.Text())
-	return repeatUntilDefinite(ctx, func(ctx context.Context) (client.WriteResult, error) {
-		if isDelete {
-			return c.Delete(ctx, collection, keys, requestID, client.WithVersions(versions...))
-		}
-		return c.Insert(ctx, collection, rows, requestID)
-	})
+	if isDelete {
+		return c.Delete(ctx, collection, keys, append(options, client.WithVersions(versions...))...)
+	}
+	return c.Insert(ctx, collection, rows, options...)
 }
 
 func (s *VersionStream) sendUnversionedWrite(ctx context.Context, c *client.Client) error {
