@@ -165,15 +165,17 @@ func (l *termLookup) removeDeadRows(selected []termindex.RowID) []termindex.RowI
 
 // selectsLiveRows reports whether count of the first selected rows are live. It may be false although later ones are.
 func (l *termLookup) selectsLiveRows(count int) bool {
-	selected := l.matches.AppendRows(make([]termindex.RowID, 0, 2*count), 0, termindex.MaxRowID, 2*count)
-	for _, row := range selected {
-		if _, isLive := l.views[row.GetShardIndex()].FindLiveRow(row.GetPosition()); isLive {
-			if count--; count == 0 {
-				return true
-			}
+	var rows []replica.StoredRow
+	// The second batch is needed only if many rows are dead.
+	for after, batchIndex := termindex.RowID(0), 0; len(rows) < count && batchIndex < 2; batchIndex++ {
+		batchSize := count + count/8
+		selected := l.matches.AppendRows(make([]termindex.RowID, 0, batchSize), after, termindex.MaxRowID, batchSize)
+		if rows = l.appendLiveRows(slices.Grow(rows, len(selected)), selected); len(selected) < batchSize {
+			break
 		}
+		after = selected[batchSize-1]
 	}
-	return false
+	return len(rows) >= count
 }
 
 // attachToScan makes the scan of input exclude the rows that are not candidates.

@@ -3,6 +3,7 @@ package termindex
 import (
 	"cmp"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -236,10 +237,19 @@ func (m *columnMatches) testRows(rows []RowID, candidates uint64) (selected uint
 	// The first count elements describe the rows that are in files, and that no lookup has rejected.
 	var rowNumbers, segmentIndexes [maxTestedRowCount]uint32
 	var indexes [maxTestedRowCount]uint8
+	// This loop has no branch that depends on a load, so the CPU overlaps the cache misses of the routes.
+	var routeIndexes [maxTestedRowCount]uint32
+	var prefetchSum uint64
+	for remaining := candidates; remaining != 0 && len(m.routes.routes) > 0; remaining &= remaining - 1 {
+		index := bits.TrailingZeros64(remaining) % maxTestedRowCount
+		routeIndexes[index] = m.routes.getFirstRouteIndex(rows[index])
+		prefetchSum += m.routes.routes[min(int(routeIndexes[index]), len(m.routes.routes)-1)].end
+	}
+	runtime.KeepAlive(prefetchSum)
 	count := 0
 	for ; candidates != 0; candidates &= candidates - 1 {
 		index := bits.TrailingZeros64(candidates) % maxTestedRowCount
-		if r := m.routes.findRoute(rows[index]); r == nil {
+		if r := m.routes.findRouteFrom(routeIndexes[index], rows[index]); r == nil {
 			selected |= uint64(convertBool(m.containsRecentRow(rows[index]))) << index
 		} else if row, isFound := m.findRowNumber(r, rows[index].GetPosition()); isFound {
 			rowNumbers[count], segmentIndexes[count], indexes[count] = row, r.segmentIndex, uint8(index)

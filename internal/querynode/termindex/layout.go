@@ -194,9 +194,17 @@ func newRouteTable(segments []attachedSegment, shardCount int) *routeTable {
 }
 
 // findRoute returns nil if no segment has id.
-func (t *routeTable) findRoute(id RowID) *route {
-	current, position := &t.shards[id.GetShardIndex()], id.GetPosition()
-	for index := current.firstIndex + uint32(current.bucketOffsets[position>>(current.bucketShift%64)%routeBucketCount]); index < current.endIndex; index++ {
+func (t *routeTable) findRoute(id RowID) *route { return t.findRouteFrom(t.getFirstRouteIndex(id), id) }
+
+// getFirstRouteIndex returns the index of the first route that can have id, or the end of its shard's routes.
+func (t *routeTable) getFirstRouteIndex(id RowID) uint32 {
+	current := &t.shards[id.GetShardIndex()]
+	return current.firstIndex + uint32(current.bucketOffsets[id.GetPosition()>>(current.bucketShift%64)%routeBucketCount])
+}
+
+// findRouteFrom takes the result of getFirstRouteIndex.
+func (t *routeTable) findRouteFrom(index uint32, id RowID) *route {
+	for position, endIndex := id.GetPosition(), t.shards[id.GetShardIndex()].endIndex; index < endIndex; index++ {
 		if r := &t.routes[index]; position-r.start-1 < r.end-r.start {
 			return r
 		}

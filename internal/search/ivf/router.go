@@ -31,6 +31,7 @@ type router struct {
 	run           [1]Run
 	indexes       []uint32
 	prefetched    [][]byte
+	sortBuffer    []uint64
 }
 
 // scoredNode is a node with its score.
@@ -172,5 +173,35 @@ func (r *router) scoreNodes(f *frontier) {
 		f.errorSum += float64(rank) - float64(f.estimates[row])
 		f.estimates[row] = float32(math.NaN())
 	}
-	slices.Sort(f.waiting)
+	r.sortKeys(f.waiting)
+}
+
+// sortKeys takes keys whose low halves ascend among those with equal high halves. A search that needs thousands of lists spent a
+// third of its ordering in a comparison sort.
+func (r *router) sortKeys(keys []uint64) {
+	const minRadixSortCount, digitCount = 96, 4
+	if len(keys) < minRadixSortCount {
+		slices.Sort(keys)
+		return
+	}
+	var offsets [digitCount][256]uint32
+	for _, key := range keys {
+		offsets[0][uint8(key>>32)]++
+		offsets[1][uint8(key>>40)]++
+		offsets[2][uint8(key>>48)]++
+		offsets[3][uint8(key>>56)]++
+	}
+	r.sortBuffer = slices.Grow(r.sortBuffer[:0], len(keys))
+	source, target := keys, r.sortBuffer[:len(keys)]
+	for digit := range offsets {
+		next, shift, sum := &offsets[digit], uint(32+8*digit)%64, uint32(0)
+		for value, count := range next {
+			next[value], sum = sum, sum+count
+		}
+		for _, key := range source {
+			target[next[uint8(key>>shift)]] = key
+			next[uint8(key>>shift)]++
+		}
+		source, target = target, source
+	}
 }
