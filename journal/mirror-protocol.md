@@ -41,8 +41,10 @@ One transaction for all of it would have been shorter, but works only within a c
 | A read through the alias ignores the source's tokens | Accept 1 s without read-your-writes; promote 1 s after the last copied write | The wait, which is most of the pause |
 | The target fails while the source is fenced | Wait; reopen the source | Reopen after 20 s, which is below the clients' timeout |
 
+Three switches under eight HTTP writers (8, 256, 8 and 64 shards) paused the writes for 1.18, 1.18 and 1.29 s, and split no request.
+
 Two mistakes were found after the first version. A delete by filter repeated its fenced batch for its whole 60 s, and never reported why.
-A write without `expected_id` that the switch overtook got a final 404, although its retry would have succeeded.
+A write without `expected_id` that the switch overtook got a final 404, although its retry would have succeeded; two writes met that in those three switches.
 
 ## Evidence
 

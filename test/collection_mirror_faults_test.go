@@ -1,11 +1,20 @@
 package test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
@@ -76,6 +85,42 @@ func TestReshardingUnderLoadAndFaultsLosesNoWrite(t *testing.T) {
 	require.NoError(t, startMirror(t, c, switching...).waitForExit(), "a repeated switch succeeds")
 	require.NoError(t, startMirror(t, c, "v1", "v2", "--switch-alias", "photos").waitForExit())
 	require.Equal(t, expected, scanRowsByKey(t, c.Client, "photos"))
+}
+
+// Unlike the clients, a plain caller sends no expected_id, and relies on the status alone.
+func TestPlainWritersGetOnlyRetryableErrorsDuringSwitches(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, smallClusterConfig)
+	createMirrorSource(t, c.Client, "v0")
+	setAlias(t, c.Client, "photos", "v0")
+	connection, err := grpc.NewClient(c.GetGRPCAddresses()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	var writers errgroup.Group
+	var keyCount atomic.Int64
+	var isStopping atomic.Bool
+	defer isStopping.Store(true)
+	for range 8 {
+		writers.Go(func() error {
+			for !isStopping.Load() {
+				key := fmt.Sprint("key-", keyCount.Add(1))
+				request := &veclogv1.InsertRequest{Collection: "photos", RequestId: key, Rows: []*veclogv1.Row{{Key: key, Vector: []float32{1, 1}}}}
+				for code := codes.Unavailable; code != codes.OK; time.Sleep(2 * time.Millisecond) {
+					_, err := veclogv1.NewVeclogClient(connection).Insert(t.Context(), request)
+					if code = status.Code(err); !slices.Contains([]codes.Code{codes.OK, codes.Unavailable, codes.DeadlineExceeded, codes.ResourceExhausted}, code) {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+	}
+	for _, target := range []string{"v1", "v2", "v3"} {
+		require.NoError(t, startMirror(t, c, "photos", target, "--switch-alias", "photos").waitForExit())
+	}
+	isStopping.Store(true)
+	require.NoError(t, writers.Wait())
+	require.Len(t, scanRowsByKey(t, c.Client, "photos"), int(keyCount.Load()))
 }
 
 func TestFailoverLosesOnlyWritesWithinTheLag(t *testing.T) {
@@ -155,7 +200,17 @@ func TestSwitchThatCannotFinishIsCanceled(t *testing.T) {
 	require.Error(t, proxy.releaseHeldCall(), "the retirement is refused")
 	require.Error(t, overruled.waitForExit())
 
-	require.ErrorContains(t, startMirror(t, source, append(switching, "--fence-timeout", "1ms")...).waitForExit(), "within --fence-timeout 1ms")
+	// One part of the feed stalls under the fence, so the target may lack its last writes.
+	stalling := startCallGate(t, source)
+	var isFenced atomic.Bool
+	stalling.holdNextCall(func(request any) bool {
+		if _, isChange := request.(*veclogv1.SetWriteStateRequest); isChange {
+			isFenced.Store(true)
+		}
+		_, isRead := request.(*veclogv1.ChangesRequest)
+		return isRead && isFenced.Load()
+	})
+	require.ErrorContains(t, startMirrorAt(t, stalling.address, append(switching, "--fence-timeout", "3s")...).waitForExit(), "within --fence-timeout 3s")
 	load.waitForWrites()
 	_, err = target.Client.DescribeCollection(t.Context(), "live")
 	require.ErrorIs(t, err, client.ErrNotFound)

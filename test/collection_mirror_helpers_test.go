@@ -208,7 +208,8 @@ func (l *revisionLoad) writeRevision(ctx context.Context, c *client.Client, name
 	var keys []string
 	var written []*keyRevision
 	l.mutex.Lock()
-	for _, index := range rand.Perm(keysPerWriter)[:1+rand.IntN(12)] {
+	// The last key is written only once, so that no later write can hide its loss.
+	for _, index := range append(rand.Perm(keysPerWriter)[:1+rand.IntN(12)], keysPerWriter+int(revision)) {
 		row := client.Row{Key: formatRevisionKey(writer, index), Vector: []float32{float32(revision), float32(index)}, Attributes: map[string]any{"revision": float64(revision)}, Version: version}
 		entry := &keyRevision{row: &row}
 		if isDelete {

@@ -60,6 +60,25 @@ func TestMirrorCopiesValuesVersionsAndTombstones(t *testing.T) {
 	require.Equal(t, []string{"key-0", "never-inserted"}, late.SkippedKeys)
 }
 
+// Short list elements take several times their stored size in a message, and the target's vectors are four times as large as the source's.
+func TestMirrorCopiesRowsWithTheLargestAttributes(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, smallClusterConfig)
+	schema := client.Collection{Name: "source", Dimension: 768, Metric: client.L2, VectorType: client.Int8, ShardCount: 1, TombstoneRetention: time.Hour}
+	_, err := c.Client.CreateCollection(t.Context(), schema)
+	require.NoError(t, err)
+	rows, attributes := buildNumberedRows("key-", 1500), map[string]any{"flags": make([]bool, 16_000)}
+	for index := range rows {
+		rows[index].Vector, rows[index].Attributes = make([]float32, schema.Dimension), attributes
+	}
+	for batch := range slices.Chunk(rows, 100) {
+		insertRows(t, c.Client, "source", batch...)
+	}
+	output, err := c.RunCommand("mirror", "source", "target", "--until-caught-up", "--vector-type", "float32", "--timeout", harness.Timeout.String())
+	require.NoError(t, err)
+	require.Contains(t, output, "Copied 1500 changes")
+}
+
 func TestMirrorStopsAtARowThatTheTargetRefuses(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, smallClusterConfig)
@@ -141,6 +160,22 @@ func TestMirrorReadsEverythingAgainAfterACursorError(t *testing.T) {
 	require.NoError(t, mirror.waitForExit())
 	require.Contains(t, mirror.readOutput(), "reading the source again")
 	require.Equal(t, scanRowsByKey(t, c.Client, "source"), scanRowsByKey(t, c.Client, "target"))
+}
+
+// A replica that lags behind the one that an earlier mirror has read would return superseded rows.
+func TestMirrorReadsOnlyStrongly(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, smallClusterConfig)
+	createMirrorSource(t, c.Client, "source")
+	proxy := startCallGate(t, c)
+	proxy.holdNextCall(func(request any) bool {
+		changes, isChanges := request.(*veclogv1.ChangesRequest)
+		return isChanges && changes.Consistency != "strong"
+	})
+	mirror := startMirrorAt(t, proxy.address, "source", "target", "--target-address", joinAddresses(c), "--until-caught-up")
+	harness.WaitUntil(t, "the mirror exits or sends a bounded read", func() bool { return mirror.hasExited() || len(proxy.held) > 0 })
+	require.Empty(t, proxy.held)
+	require.NoError(t, mirror.waitForExit())
 }
 
 func TestMirrorFollowsASourceWithANewID(t *testing.T) {

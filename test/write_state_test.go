@@ -13,6 +13,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -32,7 +33,9 @@ func requireWritesRefused(t *testing.T, c *client.Client, name string, code code
 	for _, err := range []error{insertErr, updateErr, deleteErr, filterErr} {
 		require.Equal(t, code, status.Code(err), "%v", err)
 	}
-	require.Equal(t, []int{0}, insertErr.(*client.Error).RefusedRows)
+	var failure *client.Error
+	require.ErrorAs(t, insertErr, &failure)
+	require.Equal(t, []int{0}, failure.RefusedRows)
 }
 
 func TestRetryKeepsItsOutcomeInEveryStepOfASwitch(t *testing.T) {
@@ -92,6 +95,18 @@ func TestNewStandbyAcceptsNoWriteBeforeItsFence(t *testing.T) {
 	_, err := c.Client.CreateStandby(t.Context(), schema)
 	require.NoError(t, err)
 	requireWritesRefused(t, c.Client, "standby", codes.Unavailable)
+}
+
+func TestWriteStateIsRefusedUntilTheUpgradeCompletes(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, smallClusterConfig)
+	holdEmptyClusterAtVersion(t, c, feature.Version4)
+	createSmallCollection(t, c.Client, "photos", 2)
+	_, err := c.Client.DemoteCollection(t.Context(), "photos")
+	require.ErrorContains(t, err, "feature version 4, expected at least 5")
+	_, err = c.Client.CreateStandby(t.Context(), client.Collection{Name: "standby", Dimension: 2, Metric: client.L2})
+	require.ErrorContains(t, err, "requires a tombstone_retention")
+	insertRows(t, c.Client, "photos", client.Row{Key: "a", Vector: []float32{1, 1}})
 }
 
 func TestWriteStateOverHTTP(t *testing.T) {

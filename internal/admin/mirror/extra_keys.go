@@ -26,7 +26,7 @@ func (s *session) deleteExtraKeys(ctx context.Context) error {
 	s.mirror.config.Logger.Info("deleting the keys that the source lacks")
 	// Waiting for the feed takes a poll interval, so the candidates of several pages share one wait.
 	var candidates []string
-	for query, isLastPage := (client.ScanQuery{Limit: extraKeyPageSize}), false; !isLastPage; {
+	for query, isLastPage := (client.ScanQuery{Limit: extraKeyPageSize, OutputAttributes: []string{}}), false; !isLastPage; {
 		page, err := retryCall(ctx, s.mirror, "scan the target", func() (client.ScanResult, error) {
 			return s.mirror.target.Scan(ctx, s.target.Name, query, listStrongReadOptions(s.target)...)
 		})

@@ -112,7 +112,7 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest, atte
 	case target.ScopeError != nil:
 		return nil, denyUnrecordedWrite(target, request, err)
 	default:
-		return nil, w.explainFence(request.GetCollection(), target, w.identities.ReplaceExpiredTicket(attempt, err))
+		return nil, w.explainFence(request, target, w.identities.ReplaceExpiredTicket(attempt, err))
 	}
 }
 

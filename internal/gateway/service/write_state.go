@@ -155,12 +155,12 @@ func (a *administrator) recordMirrorCheckpoint(ctx context.Context, request *vec
 }
 
 // explainFence gives the error of a write that a write fence has refused the code and the cause that the catalog shows.
-func (w *Writer) explainFence(name string, target *backend.Collection, err error) error {
+func (w *Writer) explainFence(request WriteRequest, target *backend.Collection, err error) error {
 	failure := apierror.Convert(err)
 	if !failure.IsWriteFenced {
 		return err
 	}
-	explained := w.Collections.ExplainFence(name, target, true)
+	explained := w.Collections.ExplainFence(request.GetCollection(), target, request.GetExpectedId() != "")
 	failure.Code, failure.Message = explained.Code, explained.Message+"; "+failure.Message
 	return failure
 }
