@@ -26,7 +26,6 @@ ATTRIBUTE_TYPES = {
     "keywords": "list<string>",
     "licence": "string",
     "contributor": "string",
-    "revision": "integer",
     "shoot": "integer",
     "sales": "integer",
     "created": "timestamp",
@@ -42,10 +41,8 @@ def run_example(client: veclog.Client, collection: str) -> None:
         return client.search(collection, embeddings[42], max_distance=NEAR_DUPLICATE_DISTANCE, filter=condition).keys
 
     keys = [f"photo-{index}" for index in range(PHOTO_COUNT)]
-    details = [
-        {"licence": "editorial", "contributor": f"c-{index % 50}", "revision": 1} for index in range(PHOTO_COUNT)
-    ]
-    client.insert(collection, keys, embeddings, details)
+    details = [{"licence": "editorial", "contributor": f"c-{index % 50}"} for index in range(PHOTO_COUNT)]
+    client.insert(collection, keys, embeddings, details, versions=[1] * PHOTO_COUNT)
     print(f"Uploaded {client.count(collection).row_count} photos.")
 
     # No wait is needed: every search sees the earlier writes of the same client.
@@ -57,15 +54,15 @@ def run_example(client: veclog.Client, collection: str) -> None:
     client.insert(collection, ["copy-of-42"], [generator.standard_normal(DIMENSION)], [{"licence": "commercial"}])
     print("After copy-of-42 is uploaded again as another image:", find_near_duplicates())
 
-    client.delete(collection, ["photo-42"])
+    client.delete(collection, ["photo-42"], versions=[2])
     print("After the takedown of photo-42:", find_near_duplicates())
 
     # An update sends no vector, and does not bring back a photo that was taken down.
-    updated = client.update(collection, ["photo-7", "photo-42"], {"licence": "commercial", "revision": 2})
+    updated = client.update(collection, ["photo-7", "photo-42"], {"licence": "commercial"}, versions=[2, 3])
     print("A licence change skipped:", updated.skipped_keys)
-    is_newer = "attributes.revision < new.revision"
-    late = client.insert(collection, ["photo-7"], embeddings[7:8], [details[7]], condition=is_newer)
-    print("A late upload of revision 1 skipped:", late.skipped_keys)
+    # A key keeps its version even after a takedown, so a queue may deliver the uploads again.
+    late = client.insert(collection, ["photo-7", "photo-42"], embeddings[[7, 42]], versions=[1, 1])
+    print("Late uploads of version 1 skipped:", late.skipped_keys)
 
     by_contributor = 'attributes.contributor == "c-17"'
     print(f"Contributor c-17 has {client.count(collection, filter=by_contributor).row_count} photos.")
@@ -175,7 +172,9 @@ def switch_model(client: veclog.Client, alias: str, successor: str) -> None:
     photos = client.scan(alias, include_vector=True)
     assert photos.vectors is not None
     # Truncated vectors stand in for the output of a smaller model.
-    client.insert(successor, photos.keys, photos.vectors[:, : DIMENSION // 2], photos.attributes)
+    client.insert(
+        successor, photos.keys, photos.vectors[:, : DIMENSION // 2], photos.attributes, versions=photos.versions
+    )
     client.set_alias(alias, successor)
     dimension, row_count = client.describe_collection(alias).dimension, client.count(alias).row_count
     print(f"After the switch, the alias has {row_count} photos of {dimension} dimensions.")
@@ -189,7 +188,12 @@ def main() -> None:
         dimensions = {f"{alias}-v1": DIMENSION, f"{alias}-v2": DIMENSION // 2}
         for name, dimension in dimensions.items():
             client.create_collection(
-                name, dimension=dimension, metric="cosine", shard_count=8, attribute_types=ATTRIBUTE_TYPES
+                name,
+                dimension=dimension,
+                metric="cosine",
+                shard_count=8,
+                attribute_types=ATTRIBUTE_TYPES,
+                tombstone_retention_seconds=7 * 86400,
             )
             client.create_text_index(name, ["title", "keywords"])
             while client.describe_text_index(name).state != "ready":

@@ -228,7 +228,7 @@ def test_marketplace_example(cluster: Cluster) -> None:
         "After copy-of-42 is uploaded again as another image: ['photo-42']",
         "After the takedown of photo-42: []",
         "A licence change skipped: ['photo-42']",
-        "A late upload of revision 1 skipped: ['photo-7']",
+        "Late uploads of version 1 skipped: ['photo-7', 'photo-42']",
         "Contributor c-17 has 100 photos.",
         "The first of them: photo-1017",
         "The takedown of c-17 deleted 100 photos.",
