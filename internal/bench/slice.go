@@ -85,8 +85,11 @@ func runSlice(ctx context.Context, config Config, progress io.Writer) (*Report, 
 	// The index exists from the start, as it would at the full size, but never trains by itself.
 	config.HasIndex, config.HasAttributes, config.earlyFilterKinds = true, true, config.getFilterKindNames()
 	neverTrain := "=--index-training-rows=" + strconv.FormatUint(2*config.PreloadRowCount, 10)
-	config.Cluster.NodeFlags = append([]string{"meta=--query-replicas=1", "gateway=--recall-cpu-share=0", "flush=--gc-grace-period=5s", "query" + neverTrain, "flush" + neverTrain},
-		config.Cluster.NodeFlags...)
+	config.Cluster.NodeFlags = append([]string{
+		"meta=--query-replicas=1", "gateway=--recall-cpu-share=0", "query" + neverTrain, "flush" + neverTrain,
+		// These keep the disk use near the size of the rows, and give the shards about as many segments as full ones have.
+		"log=--max-backlog=3GiB", "flush=--gc-grace-period=5s", "flush=--target-segment-count=100",
+	}, config.Cluster.NodeFlags...)
 	return usePreloader(ctx, config, progress, func(p *preloader) error {
 		p.report.Slice = &Slice{}
 		r := &sliceRun{preloader: p}
