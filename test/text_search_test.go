@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -348,4 +349,13 @@ func TestTextIndexNeedsAnAdminKeyOfItsCollection(t *testing.T) {
 		_, err = scoped.DescribeTextIndex(ctx, "other")
 		require.Equal(t, codes.PermissionDenied, status.Code(err))
 	}
+}
+
+func TestTextIndexIsRefusedBeforeFeatureVersion5(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1, FlushNodeCount: 1, QueryNodeCount: 1, GatewayCount: 1})
+	holdEmptyClusterAtVersion(t, cluster, feature.Version4)
+	createSmallCollection(t, cluster.Client, "photos", 1)
+	_, err := cluster.Client.CreateTextIndex(t.Context(), "photos", client.TextIndexOptions{Attributes: []string{"title"}})
+	require.ErrorContains(t, err, "a text index requires feature version 5, but the cluster has 4")
 }

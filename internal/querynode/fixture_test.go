@@ -105,6 +105,7 @@ func (f *fixture) startNode() *fixture {
 		objects:    f.objects,
 		cache:      diskcache.New(f.cacheDirectory, f.objects, &f.faults, memory.segmentLimit),
 		memory:     memory,
+		faults:     &f.faults,
 
 		getFeatureVersion: func() feature.Version { return feature.Latest },
 	})
