@@ -2,6 +2,7 @@ package facet
 
 import (
 	"hash/maphash"
+	"math"
 
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
@@ -13,10 +14,8 @@ const (
 	// Each byte of a complete summary accounts for about costPerByte of the cost of its sources.
 	costPerByte = 8
 	// The first threshold is one in firstThresholdRatio rows. Each further one is at most thresholdStep times lower.
-	firstThresholdRatio, thresholdStep = 16, 4
-	// The last value that a summary needs must have thresholdMargin times the threshold, which is at least minThreshold. A value
-	// that is as frequent on other nodes is then almost surely above the threshold on each, which MergeSummaries needs.
-	thresholdMargin, minThreshold = 3, 12
+	firstThresholdRatio, thresholdStep = 8, 2
+	minThreshold                       = 12
 	// minSourceThreshold keeps a source with few rows from reporting all its values.
 	minSourceThreshold = 2
 )
@@ -69,14 +68,21 @@ func (t *Table) SummarizeFrequentValues(sources []Source, minValueCount, maxSize
 		if mostFrequent := selectMostFrequent(exact.ListValues(), minValueCount); len(mostFrequent) == minValueCount {
 			lastRowCount = mostFrequent[minValueCount-1].RowCount
 		}
-		if lastRowCount/thresholdMargin >= threshold {
+		if computeMaxThreshold(lastRowCount) >= threshold {
 			summary := exact.Summarize(minValueCount, maxSize)
 			summary.MaxOmittedRowCount, summary.CompleteSize = max(summary.MaxOmittedRowCount, threshold), int(fullCost/costPerByte)
 			return summary, true
 		}
-		threshold = max(lastRowCount/thresholdMargin, threshold/thresholdStep)
+		threshold = max(computeMaxThreshold(lastRowCount), threshold/thresholdStep)
 	}
 	return Summary{}, false
+}
+
+// computeMaxThreshold takes the count of the last value that a summary needs. Keys are hashed, so the count of a value on another node
+// differs by about its square root. The value is thus almost surely above the threshold on every node, which MergeSummaries needs.
+func computeMaxThreshold(lastRowCount uint64) uint64 {
+	count := float64(lastRowCount)
+	return uint64(max(count/3, count-10*math.Sqrt(count)))
 }
 
 // GetRowCount implements Source.

@@ -2,11 +2,13 @@ package facet
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
@@ -38,4 +40,32 @@ func TestMergeIsExactOrSaysThatItIsNot(t *testing.T) {
 	}
 	require.Greater(t, exactCount, inexactCount)
 	require.Positive(t, inexactCount)
+}
+
+// costlySource makes a table worth pruning.
+type costlySource struct{ *Table }
+
+func (costlySource) EstimateCost() int64 { return 100 * minPrunedCost }
+
+func TestFrequentValuesOfSeveralNodesDetermineTheResult(t *testing.T) {
+	const nodeCount, sourceCount, limit = 4, 3, 20
+	random := rand.New(rand.NewPCG(1, 2))
+	var total Table
+	var tables [nodeCount][sourceCount]Table
+	for range 200_000 {
+		value := attributes.NewString(fmt.Append(nil, int(math.Pow(100_000, random.Float64()))))
+		tables[random.IntN(nodeCount)][random.IntN(1+random.IntN(sourceCount))].AddRow(value)
+		total.AddRow(value)
+	}
+	var summaries []Summary
+	for index := range tables {
+		node := &tables[index]
+		summary, isFound := node[0].SummarizeFrequentValues([]Source{costlySource{&node[1]}, costlySource{&node[2]}}, limit, 1<<20)
+		require.True(t, isFound)
+		require.Less(t, len(summary.Values), 20*limit)
+		summaries = append(summaries, summary)
+	}
+	actual, isExact := MergeSummaries(summaries, limit)
+	require.True(t, isExact)
+	require.Equal(t, selectMostFrequent(total.ListValues(), limit), actual)
 }
