@@ -55,6 +55,8 @@ type Filter struct {
 	latestBinding   atomic.Pointer[binding]
 	// formula replaces plan in a ranking.
 	formula formula
+	// readNames is the result of listReadNames for a ranking.
+	readNames []string
 	// base and text are the arguments of RequireText, if that has made the filter.
 	base *Filter
 	text *textquery.Query

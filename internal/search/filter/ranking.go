@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/ast"
@@ -84,9 +86,39 @@ func (c *compilation) compileRanking(ctx context.Context, expression string, par
 		return nil, err
 	}
 	p := planner{columnNames: map[string]string{}}
-	compiled := &Filter{expression: expression, formula: p.buildFormula(parsed.tree.Expr())}
+	compiled := &Filter{expression: expression, formula: p.buildFormula(parsed.tree.Expr()), readNames: listReadNames(parsed.tree)}
 	compiled.program, err = compileProgram(parsed, c.Options, timestamps)
 	return compiled, err
+}
+
+// listReadNames returns the ascending dotted names of every path into the attributes, and of its parents. It returns nil if tree
+// can read an attribute in another way, or has too many paths for a selection to pay off.
+func listReadNames(tree *ast.AST) []string {
+	const maxNameCount = 64
+	names, indirectUseCount := []string{}, 0
+	ast.PostOrderVisit(tree.Expr(), ast.NewExprVisitor(func(expression ast.Expr) {
+		root, path := splitPath(expression)
+		if expression.AsSelect().IsTestOnly() {
+			root, path, _ = getPresenceTest(expression)
+		}
+		if getVariableName(root) != attributesVariable {
+			return
+		}
+		// The variable itself has no path, and exactly one path of one name encloses it if its use is direct.
+		if len(path) == 0 {
+			indirectUseCount++
+			return
+		} else if len(path) == 1 {
+			indirectUseCount--
+		}
+		names = append(names, strings.Join(path, "."))
+	}))
+	slices.Sort(names)
+	// A name that markDeclaredNames has marked is not UTF-8.
+	if names = slices.Compact(names); indirectUseCount > 0 || len(names) > maxNameCount || !utf8.ValidString(strings.Join(names, "")) {
+		return nil
+	}
+	return names
 }
 
 // ComputeScore evaluates an expression that was compiled with Options.IsRanking. An infinite result becomes the largest
@@ -94,7 +126,12 @@ func (c *compilation) compileRanking(ctx context.Context, expression string, par
 func (f *Filter) ComputeScore(row *RankedRow) (float64, error) {
 	score, result := f.formula(row)
 	if result == outcomeUndecided {
-		value, err := f.program.computeValue(map[string]any{distanceVariable: types.Double(row.Distance), textScoreVariable: types.Double(row.TextScore)}, row.Key, row.Attributes)
+		encoded := row.Attributes
+		if f.readNames != nil {
+			// cel-go converts all attributes that it is given, such as long lists of keywords.
+			encoded = attributes.AppendSelected(nil, encoded, f.readNames)
+		}
+		value, err := f.program.computeValue(map[string]any{distanceVariable: types.Double(row.Distance), textScoreVariable: types.Double(row.TextScore)}, row.Key, encoded)
 		if err != nil {
 			return 0, err
 		}

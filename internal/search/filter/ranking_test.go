@@ -19,12 +19,16 @@ func newRankedRow(t testing.TB, fields map[string]any) *RankedRow {
 }
 
 func TestRankingScores(t *testing.T) {
-	row := newRankedRow(t, map[string]any{"sales": 9, "id": int64(1<<60 + 1), "title": "sea", "tags": []string{"a", "b"}, "created": "1970-01-02", "camera": map[string]any{"year": 2}})
+	row := newRankedRow(t, map[string]any{"lens.size": 50, "sales": 9, "id": int64(1<<60 + 1), "title": "sea", "tags": []string{"a", "b"}, "created": "1970-01-02", "camera": map[string]any{"year": 2}})
 	for expression, expected := range map[string]float64{
 		"text_score - distance": 2.75,
 		"sqrt(attributes.sales) + pow(attributes.camera.year, 3) + log(1) + exp(0u)": 12,
-		"size(attributes.tags)":                            2,
-		"attributes.id":                                    1 << 60,
+		"size(attributes.tags)": 2,
+		"size(attributes)":      7,
+		`double(int(attributes.lens.size)) + double(size(attributes.camera))`: 51,
+		`has(attributes.lens.size) && distance < 1.0 ? 1 : 0`:                 1,
+		`attributes[distance < 1.0 ? "sales" : "id"] + attributes.sales`:      18,
+		"attributes.id": 1 << 60,
 		"double(int(timestamp(attributes.created)))":       86400,
 		`has(attributes.absent) ? attributes.absent : 0.5`: 0.5,
 		`distance < 0.5 && key == "photo" ? 1 : 0`:         1,
@@ -123,7 +127,10 @@ func BenchmarkRanking(b *testing.B) {
 		keywords[index] = fmt.Sprint("keyword", index)
 	}
 	row := newRankedRow(b, map[string]any{"keywords": keywords, "sales": 9})
-	for name, ranking := range map[string]*Filter{"formula": compiled, "interpreter": {formula: leaveUndecided, program: compiled.program}} {
+	for name, ranking := range map[string]*Filter{
+		"formula": compiled, "interpreter": {formula: leaveUndecided, program: compiled.program},
+		"interpreter with selection": {formula: leaveUndecided, program: compiled.program, readNames: compiled.readNames},
+	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				_, _ = ranking.ComputeScore(row)
