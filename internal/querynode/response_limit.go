@@ -17,7 +17,7 @@ func (n *queryNode) registerService(server *grpc.Server) {
 	description := querypb.Query_ServiceDesc
 	description.Methods = slices.Clone(description.Methods)
 	for index, method := range description.Methods {
-		if method.MethodName == "Search" || method.MethodName == "Get" || method.MethodName == "Scan" || method.MethodName == "ReadChanges" {
+		if slices.Contains([]string{"Search", "Get", "Scan", "Count", "ReadChanges"}, method.MethodName) {
 			description.Methods[index].Handler = n.wrapRowHandler(method.Handler)
 		}
 	}

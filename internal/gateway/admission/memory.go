@@ -89,8 +89,8 @@ type splitReservation struct {
 	reservation *Reservation
 }
 
-// Split returns empty reservations for the concurrent parts of one request. They allow only GrowTo, which grows r by as
-// much. r must not be used until all parts have ended.
+// Split returns empty reservations for the concurrent parts of one request. They allow only GrowTo and ShrinkPart, which
+// change r by as much. r must not be used until all parts have ended.
 func (r *Reservation) Split(partCount int) []Reservation {
 	return slices.Repeat([]Reservation{{whole: &splitReservation{reservation: r}}}, partCount)
 }
@@ -103,6 +103,15 @@ func (r *Reservation) growPart(size int64) error {
 		r.size = size
 	}
 	return err
+}
+
+// ShrinkPart lowers a result of Split to at most size bytes.
+func (r *Reservation) ShrinkPart(size int) {
+	r.whole.mutex.Lock()
+	defer r.whole.mutex.Unlock()
+	if excess := r.size - int64(size); excess > 0 && r.whole.reservation.tryResize(r.whole.reservation.size-excess) {
+		r.size = int64(size)
+	}
 }
 
 type reservationKey struct{}

@@ -43,6 +43,9 @@ func TestPartsGrowTheirWholeReservation(t *testing.T) {
 	require.NoError(t, parts[0].GrowTo(200))
 	require.Error(t, parts[1].GrowTo(300))
 	require.EqualValues(t, 2450, pool.GetUsedBytes())
+	parts[0].ShrinkPart(50)
+	parts[1].ShrinkPart(500)
+	require.EqualValues(t, 2300, pool.GetUsedBytes())
 	whole.Release()
 	require.EqualValues(t, 2000, pool.GetUsedBytes())
 }

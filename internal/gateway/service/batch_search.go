@@ -46,6 +46,10 @@ func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchR
 				if results[index], positions[index], err = r.runSearch(reservations[index].Attach(workerContext), route, search, gate); err != nil {
 					return prependSearchIndex(index, err)
 				}
+				if countCandidates(search.SearchRequest) > 0 {
+					// The candidates of all searches together could take most of the gateway's limit.
+					reservations[index].ShrinkPart(admission.RequestOverheadBytes + search.SizeVT() + results[index].GetMemorySize())
+				}
 				if err := encode.CheckResponseSize(int(responseSize.Add(int64(results[index].SizeVT())))); err != nil {
 					return err
 				}

@@ -172,9 +172,12 @@ func (h *hitRead) mergeCandidates(responses []nodeHits) fanout.SendFunc[nodeHits
 			h.reranking = &querypb.Reranking{RankBy: query.Reranking.RankBy}
 			return h.sendCall
 		}
-		if h.hits = append(h.hits, row.Hit); query.Reranking.RankBy == "" {
-			row.Score = row.fusedScore
+		// The copy keeps a hit from retaining the response with all candidates.
+		hit := row.CloneVT()
+		if hit.Key = strings.Clone(hit.Key); query.Reranking.RankBy == "" {
+			hit.Score = row.fusedScore
 		}
+		h.hits = append(h.hits, hit)
 	}
 	return nil
 }
