@@ -49,7 +49,7 @@ func (f *listFilter) release() {
 // prepare chooses how rows are excluded. It sets listedRows if the search should score those instead.
 func (f *listFilter) prepare(scoredCountLimit int) {
 	if lookup := f.lookup; lookup.matches != nil && lookup.uncoveredRowCount == 0 {
-		if lookup.prefersCachedTerms() {
+		if lookup.prefersCachedTerms(scoredCountLimit) {
 			f.selection = f.search.SelectCachedTerms(lookup.terms, lookup.selector, lookup.matches, lookup.applied)
 		}
 		switch {

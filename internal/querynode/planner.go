@@ -33,6 +33,8 @@ const (
 	maxScoredCount, scoredRowRatio = 1024, 64
 	// A search of the lists tests about as many rows as hold testsPerMatch matches. Up to minListedCount matches are always listed.
 	testsPerMatch, minListedCount = 200, 16384
+	// A term on one in maxCachedTermRatio rows is cached even if listing it is cheap. An attribute has few such terms, so few share a code.
+	maxCachedTermRatio = 500
 	// With a selection, a search tests about selectedTestCount members of its groups.
 	selectedTestCount = 4096
 )
@@ -66,8 +68,11 @@ func (l *termLookup) estimateTestCount() int64 {
 
 // prefersCachedTerms reports whether the matches are too many to be listed for each search. The cached rows of an operand can be
 // far more than the matches of a conjunction.
-func (l *termLookup) prefersCachedTerms() bool {
-	return l.matches.GetMaxCount() > minListedCount && (l.selector.Operation == termquery.OperationLookup || !l.prefersListing())
+func (l *termLookup) prefersCachedTerms(scoredCountLimit int) bool {
+	if l.selector.Operation != termquery.OperationLookup {
+		return !l.prefersListing()
+	}
+	return l.matches.GetMaxCount() > min(minListedCount, max(int64(2*scoredCountLimit), l.liveRowCount/maxCachedTermRatio))
 }
 
 func (l *termLookup) estimateTestingTime() time.Duration {

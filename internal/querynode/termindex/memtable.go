@@ -67,7 +67,7 @@ type memtableMatches struct {
 func (m *memtable) startLookups(lookups []*termquery.Selector) memtableMatches {
 	matches := memtableMatches{tableRows: m.tableRows, firstValidRows: m.firstValidRows, lastLinks: make([][]link, len(lookups))}
 	for index, lookup := range lookups {
-		if len(lookup.Bounds) <= 2*maxChainedTermCount && hasOnlySingleTerms(lookup.Bounds) {
+		if len(lookup.Bounds) <= 2*maxChainedTermCount && !m.prefersScan(lookup) && hasOnlySingleTerms(lookup.Bounds) {
 			matches.lastLinks[index] = make([]link, len(lookup.Bounds)/2)
 			for termIndex := range matches.lastLinks[index] {
 				matches.lastLinks[index][termIndex] = m.findLastLink(lookup.Bounds[2*termIndex])
@@ -75,6 +75,14 @@ func (m *memtable) startLookups(lookups []*termquery.Selector) memtableMatches {
 		}
 	}
 	return matches
+}
+
+// prefersScan reports whether lookup has such a large share of an attribute's values that a scan of the rows costs less than their chains,
+// each link of which is a dependent cache miss.
+func (m *memtable) prefersScan(lookup *termquery.Selector) bool {
+	const minTermCount, maxTermRatio = 4, 16
+	termCount := len(lookup.Bounds) / 2
+	return lookup.Column.IsSingleValued() && termCount >= minTermCount && termCount*maxTermRatio >= len(m.termPrefixes)
 }
 
 func hasOnlySingleTerms(bounds []string) bool {
@@ -112,8 +120,12 @@ func (m *memtableMatches) selectRows(lookups []*termquery.Selector) (count int) 
 func (m *memtableMatches) scanRows(lookup *termquery.Selector, rowBits []uint32) {
 	isSelected := m.selectTerms(lookup)
 	if lookup.Column.IsSingleValued() {
-		for row, termID := range m.termIDs {
-			rowBits[uint(row)/rowsPerLink] |= uint32(isSelected[termID]) << (uint(row) % rowsPerLink)
+		for wordIndex := range rowBits {
+			var word uint32
+			for offset, termID := range m.termIDs[wordIndex*rowsPerLink : min((wordIndex+1)*rowsPerLink, len(m.termIDs))] {
+				word |= uint32(isSelected[termID]) << (uint(offset) % rowsPerLink)
+			}
+			rowBits[wordIndex] = word
 		}
 		return
 	}
