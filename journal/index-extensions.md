@@ -152,9 +152,9 @@ These are held-out searches in process, among 200,000 rows of a topic in shoots,
 | The first 6,000 rows | 27,100; 63,500; 38,600 | 1,096; 5,469; 987 | 476; 2,801; 690 |
 | 8,000 of the first 24,000 | 11,200; 18,700; 15,500 | 376; 1,240; 797 | 252; 632; 332 |
 
-A third training, at 96,000 rows, gained at most another 8% on a fourth beginning. An extension for fewer than 20,000 rows is therefore replaced once, when it has three times its rows, and at a high priority.
+A third training, at 96,000 rows, gained at most another 8% on a fourth beginning. An extension for fewer than 20,000 rows is therefore replaced once, when it has three times its rows, on two of the searches' cores.
 On idle cores, that replacement took 25 s to train and 11 s to apply on four saturated cores. A replacement also no longer searches up to 524,000 rows for outliers, which it discarded, and a node with eight cores always spares it one.
-The last two changes were not measured by themselves.
+That search had taken half of the cores, and made a saturated machine refuse searches for 1.5 s. The last two changes were not measured by themselves.
 
 ## What remains
 

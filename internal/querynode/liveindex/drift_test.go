@@ -147,8 +147,9 @@ func TestExtensionOfTheFirstRowsOfATopicIsReplacedOnceItIsOutgrown(t *testing.T)
 
 	f.insertRows(4*minExcessCount, topic.FillRow)
 	require.True(t, detector.checkRows(t.Context(), layers))
-	outliers, err := layers.sampleOutliers(t.Context(), detector.window, detector.excessCount, parallel.Workers{})
+	outliers, isReplacement, err := layers.findReplacementOutliers(t.Context(), detector.window, detector.excessCount)
 	require.NoError(t, err)
+	require.True(t, isReplacement)
 	require.Equal(t, 1, layers.chooseKeptLayerCount(outliers))
 	require.Less(t, outliers.rows.countRows(), 2*firstLookOutlierCount)
 

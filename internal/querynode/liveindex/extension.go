@@ -27,6 +27,8 @@ const (
 	gateSampleCount      = 1 << 14
 	// If minReplacedShare of about firstLookOutlierCount outliers are in the oversized lists of one extension, no further ones are sampled.
 	firstLookOutlierCount, minReplacedShare = 256, 0.8
+	// Searches are bearable until a replacement, so it must not displace them on a busy machine.
+	replacementCoreCount = 2
 	// From minSlotCoreCount cores on, a node always spares one core for a large extension.
 	minSlotCoreCount = 8
 	// An extension with fewer than mergeRatio times the rows of a new one is merged into that.
@@ -74,14 +76,18 @@ func (n *Node) isExtensionHighPriority(rowCount int, isReplacement bool) bool {
 	return rowCount <= limit || rowCount <= backlogRowFactor*limit && n.HasReadBacklog()
 }
 
-// acquireExtensionWorkers gives a high-priority extension half of the searches' cores until release. With a time slice of its own for each
-// of its short steps, it would wait for a time slice of those searches each time.
-func (n *Node) acquireExtensionWorkers(ctx context.Context, isHighPriority bool) (_ parallel.Workers, release func()) {
-	if !isHighPriority || !n.highPriorityExtensionMutex.TryLock() {
+// acquireExtensionWorkers gives a high-priority extension half of the searches' cores until release, or a replacement at most replacementCoreCount.
+// With a time slice of its own for each of its short steps, it would wait for a time slice of those searches each time.
+func (n *Node) acquireExtensionWorkers(ctx context.Context, rowCount int, isReplacement bool) (_ parallel.Workers, release func()) {
+	if !n.isExtensionHighPriority(rowCount, isReplacement) || !n.highPriorityExtensionMutex.TryLock() {
 		return n.getLargeExtensionWorkers(), func() {}
 	}
+	coreCount := max(1, processors.GetComputeWorkerCount()/2)
+	if isReplacement {
+		coreCount = min(coreCount, replacementCoreCount)
+	}
 	var releases []func()
-	for range max(1, processors.GetComputeWorkerCount()/2) {
+	for range coreCount {
 		// After an error, the caller finds that ctx has ended.
 		if releaseCore, err := n.AcquireSearchCore(ctx); err == nil {
 			releases = append(releases, releaseCore)
@@ -195,28 +201,38 @@ func (g *layerSet) sampleLists(firstList, count int) rowSample {
 	return sample
 }
 
-// sampleOutliers returns the outliers of window, which has about excessCount, that a training needs. Those are few if most are in the oversized
-// lists of an extension, because its replacement samples these lists instead.
-func (g *layerSet) sampleOutliers(ctx context.Context, window logWindow, excessCount float64, workers parallel.Workers) (outlierSample, error) {
-	findOutliers := func(outlierCount int) (outlierSample, error) {
-		return g.findOutliers(ctx, window, int(min(float64(outlierCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
+// sampleOutliers returns about outlierCount of the outliers of window, which has about excessCount.
+func (g *layerSet) sampleOutliers(ctx context.Context, window logWindow, excessCount float64, outlierCount int, workers parallel.Workers) (outlierSample, error) {
+	return g.findOutliers(ctx, window, int(min(float64(outlierCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
+}
+
+// findReplacementOutliers reports whether most outliers of window are in the oversized lists of one extension. The few that it returns then
+// suffice, because the replacement of that extension samples its lists instead.
+func (g *layerSet) findReplacementOutliers(ctx context.Context, window logWindow, excessCount float64) (_ outlierSample, isReplacement bool, _ error) {
+	if len(g.extensionIDs) == 0 {
+		return outlierSample{}, false, nil
 	}
-	if len(g.extensionIDs) > 0 {
-		outliers, err := findOutliers(firstLookOutlierCount)
-		if err != nil || 2*outliers.excessCount >= excessCount && float64(slices.Max(outliers.oversizedCounts[1:])) >= minReplacedShare*float64(outliers.rows.countRows()) {
-			return outliers, err
-		}
-	}
-	_, sampleCount := g.chooseExtensionSize(excessCount)
-	return findOutliers(sampleCount)
+	outliers, err := g.sampleOutliers(ctx, window, excessCount, firstLookOutlierCount, parallel.Workers{})
+	return outliers, 2*outliers.excessCount >= excessCount && float64(slices.Max(outliers.oversizedCounts[1:])) >= minReplacedShare*float64(outliers.rows.countRows()), err
 }
 
 // addExtension trains and publishes an extension for the outliers that detector has found.
 func (g *layerSet) addExtension(ctx context.Context, detector *driftDetector) error {
 	c, startTime, window, excessCount := g.collection, time.Now(), detector.window, detector.excessCount
-	workers, release := c.acquireExtensionWorkers(ctx, c.isExtensionHighPriority(int(window.countPositions()), false))
+	outliers, isReplacement, err := g.findReplacementOutliers(ctx, window, excessCount)
+	if err != nil {
+		return err
+	}
+	encodedCount := int(window.countPositions())
+	if isReplacement {
+		encodedCount = int(excessCount)
+	}
+	workers, release := c.acquireExtensionWorkers(ctx, encodedCount, isReplacement)
 	defer release()
-	outliers, err := g.sampleOutliers(ctx, window, excessCount, workers)
+	if !isReplacement {
+		_, sampleCount := g.chooseExtensionSize(excessCount)
+		outliers, err = g.sampleOutliers(ctx, window, excessCount, sampleCount, workers)
+	}
 	if err != nil || outliers.excessCount < min(excessCount, minExcessCount)/2 {
 		return err
 	}

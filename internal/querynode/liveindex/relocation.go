@@ -51,7 +51,7 @@ func (g *codebookLists) changeExtensions(request *extensionRequest) {
 	for _, rowCount := range request.rowCounts[sharedCount:] {
 		expectedCount += int(rowCount)
 	}
-	workers, release := g.collection.acquireExtensionWorkers(g.ctx, g.collection.isExtensionHighPriority(max(replacedCount, expectedCount), replacedCount > 0))
+	workers, release := g.collection.acquireExtensionWorkers(g.ctx, max(replacedCount, expectedCount), replacedCount > 0)
 	for r := newRelocation(previous, next, next.shared.ListCount()); !r.isComplete() && g.ctx.Err() == nil; {
 		r.runStepOrWait(workers, release)
 	}
