@@ -22,8 +22,11 @@ func (s *Search) listIDs() []uint64 {
 	return slices.Concat([]uint64{s.layers.id}, s.layers.extensionIDs, []uint64{version})
 }
 
-// ExportProbeSet returns the probe set with which other nodes repeat the extent of the latest result.
+// ExportProbeSet returns the probe set with which other nodes repeat the extent of the latest result, or nil if they must choose their own.
 func (s *Search) ExportProbeSet() *querypb.ProbeSet {
+	if s.searcher.HasScannedOnlyDriftedBlocks() {
+		return nil
+	}
 	extent, route := s.searcher.GetExtent(), s.searcher.GetRoute(maxPlannedListCount)
 	probeSet := &querypb.ProbeSet{
 		CodebookIds: s.listIDs(), ProbeCounts: []uint32{uint32(extent.ProbeCount)}, MaxEstimates: []float32{extent.MaxEstimate}, ScanSlack: extent.ScanSlack,

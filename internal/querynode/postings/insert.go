@@ -175,7 +175,7 @@ func (l *Lists) widenSecondEntry(g *group, list uint32) {
 // appendEntry publishes an entry, with the list's mutex held.
 func (l *Lists) appendEntry(target *list, named reference, entry *ivf.ListEntry, radius ivf.GroupRadius) location {
 	previous := target.state.Load()
-	previousOutliers := previous.outliers
+	previousOutliers, previousBlocks := previous.outliers, previous.driftedBlocks.Load()
 	state, index := l.writeEntry(previous, named, entry, radius)
 	if state != previous {
 		target.state.Store(state)
@@ -183,6 +183,7 @@ func (l *Lists) appendEntry(target *list, named reference, entry *ivf.ListEntry,
 	if state.outliers != previousOutliers {
 		l.outliers.setRange(target, state.outliers)
 	}
+	l.recordDriftedBlocks(target, previousBlocks, state.driftedBlocks.Load())
 	l.entryCount.Add(1)
 	return newLocation(target, state, index)
 }
@@ -195,6 +196,7 @@ func (l *Lists) writeEntry(state *listState, named reference, entry *ivf.ListEnt
 		if state = (&listState{pages: previous.pages, generation: previous.generation, outliers: previous.outliers}); len(previous.pages) < len(state.inlinePages) {
 			state.pages = append(state.inlinePages[:0], previous.pages...)
 		}
+		state.driftedBlocks.Store(previous.driftedBlocks.Load())
 		state.pages = append(state.pages, l.arena.allocatePage())
 		clear(l.layout.getRadii(state.pages[len(state.pages)-1]))
 	}
@@ -207,6 +209,9 @@ func (l *Lists) writeEntry(state *listState, named reference, entry *ivf.ListEnt
 	l.codebook.PutEntry(l.layout.getListBlock(state, index), index%ivf.BlockRowCount, entry.Scanned)
 	if !l.isSecondEntry(state, index) {
 		state.outliers.addNorm(l.codebook.MeasureOutlier(entry))
+	}
+	if l.codebook.IsDrifted(entry.List, entry.Scanned) {
+		state.driftedBlocks.Or(1 << (index / ivf.BlockRowCount % 64))
 	}
 	state.entryCount.Store(int32(index + 1))
 	return state, index

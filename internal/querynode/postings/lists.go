@@ -57,6 +57,8 @@ type Row struct {
 type list struct {
 	// isReplaced is set once the index of the list names another in the locator.
 	isReplaced atomic.Bool
+	// hasDriftedBlocks is set if the state has any.
+	hasDriftedBlocks atomic.Bool
 	// settlingID is that of the storage when the list last received a duplicate.
 	settlingID atomic.Uint64
 	// mutex serializes the writers. rewriteMutex is held from the snapshot of a rewrite until it has replaced the state.
@@ -73,6 +75,8 @@ type listState struct {
 	// generation counts the rewrites, which change the indexes of the entries. A location has its lowest bit.
 	generation uint32
 	pages      []page
+	// driftedBlocks is a blockSet, which includes an entry before entryCount does.
+	driftedBlocks atomic.Uint64
 	// outliers is guarded by the list's mutex.
 	outliers outlierRange
 	// inlinePages backs the pages of a short list, which saves a scan one cache miss.
@@ -103,6 +107,8 @@ type storage struct {
 	entryCount, rowCount atomic.Int64
 	// distinctCount counts the groups, and the rows outside any group.
 	distinctCount atomic.Int64
+	// driftedBlockCount counts the bits of the driftedBlocks of all lists.
+	driftedBlockCount atomic.Int64
 
 	groups groupTable
 	// codeLayout has the sizes of the members' codes. It encodes nothing.

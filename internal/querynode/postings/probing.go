@@ -56,6 +56,11 @@ type prober struct {
 
 func (p *prober) startQuery(ctx context.Context, views Views, query *Query) error {
 	p.finder.startQuery(views, query)
+	return p.prepareQuery(ctx, query)
+}
+
+// prepareQuery orders and scans the first lists.
+func (p *prober) prepareQuery(ctx context.Context, query *Query) error {
 	p.finder.refiner.scanner.query.Prepare(query.Vector)
 	p.orderKeys, p.remoteness = p.orderKeys[:0], p.computeRemoteness()
 	return p.finder.scanLists(ctx, initialProbeCount)
@@ -83,7 +88,7 @@ func (q *Query) getTargetRecallAdjustment() float64 {
 func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 	finder, scanner, query := &s.finder, &s.finder.refiner.scanner, s.finder.query
 	judgedCount, requiredCount := max(hitCount, minJudgedHitCount), hitCount
-	if query.isFiltered() && !query.HasManyMatches || !finder.views.hasLiveRows(minMatchCount) {
+	if s.mayHaveFewMatches() {
 		requiredCount = max(requiredCount, minMatchCount)
 	}
 	if requiredCount == hitCount && s.hasOnlyOwnHits() {
@@ -121,6 +126,11 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 		}
 	}
 	return nil
+}
+
+// mayHaveFewMatches reports whether fewer than minMatchCount rows may pass the filter, in which case the search must be exact.
+func (s *Searcher) mayHaveFewMatches() bool {
+	return s.finder.query.isFiltered() && !s.finder.query.HasManyMatches || !s.finder.views.hasLiveRows(minMatchCount)
 }
 
 // hasOnlyOwnHits reports whether TopK rows have the query's own vector, so that no other list can have a nearer one.

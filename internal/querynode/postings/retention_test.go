@@ -14,7 +14,12 @@ func TestDroppingBlocksSavesMemoryAndChangesNoResult(t *testing.T) {
 	t.Parallel()
 	c := newDriftedCorpus(t, 768, 30_000, 100)
 	var smallerCount, rescannedCount int
-	for _, w := range []workload{c.newWorkload(t, 30, 10, ""), c.newWorkload(t, 30, 200, ""), c.newWorkload(t, 30, 10, "attributes.random < 0.1")} {
+	// With a bound on the distance, a search of the topic scans all blocks of its lists.
+	bounded := c.newWorkload(t, 30, 10, "")
+	for index := range bounded.queries {
+		bounded.queries[index].MaxDistance = new(float32(2))
+	}
+	for _, w := range []workload{bounded, c.newWorkload(t, 30, 10, ""), c.newWorkload(t, 30, 200, ""), c.newWorkload(t, 30, 10, "attributes.random < 0.1")} {
 		for index, query := range w.queries {
 			query.TargetRecall = 0.95
 			unlimited, limited := c.lists.NewSearcher(c.space.ComputeDistances), c.lists.NewSearcher(c.space.ComputeDistances)

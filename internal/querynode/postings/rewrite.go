@@ -211,6 +211,7 @@ func (r *listRewrite) replaceState(removed []storedRow) {
 		}
 	}
 	target.state.Store(r.next)
+	l.recordDriftedBlocks(target, r.previous.driftedBlocks.Load(), r.next.driftedBlocks.Load())
 	if r.next.outliers != r.previous.outliers {
 		l.outliers.setRange(target, r.next.outliers)
 	}

@@ -22,6 +22,7 @@ type loadedList struct {
 	entryCount int
 	generation uint32
 	pages      []page
+	drifted    blockSet
 }
 
 // scannedBlock describes ivf.BlockRowCount consecutive estimates.
@@ -51,6 +52,7 @@ type listScanner struct {
 	// selection is nil, or ownSelection.
 	selection                   *Selection
 	ownSelection                Selection
+	blockChoice                 blockChoice
 	probeCount, scannedRowCount int
 	// The first orderedProbeCount lists were scanned in the query's order.
 	orderedProbeCount int
@@ -82,6 +84,7 @@ type listScanner struct {
 
 func (s *listScanner) startQuery(query *Query) {
 	s.clearBlocks()
+	s.blockChoice = allBlocks
 	s.selection, s.scannedRowCount, s.minRetentionLimit, s.blockCountLimit = query.Selection, 0, infinity, s.maxBlockCount
 	if s.selection != nil && (s.selection.isAll || !s.lists.canLocateRows()) {
 		s.selection.isAll, s.selection = true, nil
@@ -183,7 +186,7 @@ func (s *listScanner) loadLists(indexes []uint32) {
 	}
 	lists := s.loadedLists[:len(indexes)]
 	for index := range lists {
-		lists[index] = loadedList{int(states[index].entryCount.Load()), states[index].generation, states[index].pages}
+		lists[index] = loadedList{int(states[index].entryCount.Load()), states[index].generation, states[index].pages, blockSet(states[index].driftedBlocks.Load())}
 	}
 	for index := range lists {
 		if lists[index].entryCount > 0 && lists[index].pages[0].start != nil {
@@ -202,6 +205,7 @@ func (s *listScanner) computeMasks(list uint32, loaded *loadedList) []uint64 {
 	if s.selection != nil {
 		s.selection.restrictMasks(list, loaded.generation, s.masks)
 	}
+	s.blockChoice.restrictMasks(loaded.drifted, s.masks)
 	return s.masks
 }
 

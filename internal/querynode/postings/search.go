@@ -80,6 +80,7 @@ type Searcher struct {
 	hitTopK          int
 	hitShare         float64
 	members          memberSearch
+	drifted          driftedSearch
 	rescoredRowCount int
 	// maxNeededEstimate is the Extent.MaxEstimate of the latest result.
 	maxNeededEstimate float32
@@ -149,6 +150,9 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 		}
 		return s.completeResult(ctx, isExhausted)
 	}
+	if isAnswered, err := s.searchDriftedBlocks(ctx, query); isAnswered || err != nil {
+		return s.buildResult(false), err
+	}
 	// With a bound on the distance, TopK is often far above the number of hits, so the work grows with the hits.
 	hitCount := query.TopK
 	if query.MaxDistance != nil {
@@ -180,7 +184,7 @@ func (s *Searcher) completeResult(ctx context.Context, isExhausted bool) (_ Resu
 
 func (s *Searcher) buildResult(isExact bool) Result {
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
-	return Result{s.hits, isExact, scanner.probeCount, scanner.scannedRowCount, len(finder.refiner.rows), s.rescoredRowCount, finder.rejectedCount}
+	return Result{s.hits, isExact, s.drifted.discardedProbeCount + scanner.probeCount, scanner.scannedRowCount, len(finder.refiner.rows), s.rescoredRowCount, finder.rejectedCount}
 }
 
 // GetPartialResult returns the counts of the latest search so far, also if that has failed.
@@ -191,5 +195,5 @@ func (s *Searcher) Reset() {
 	s.finder.finishQuery()
 	clear(s.identicalCodeMatches)
 	s.members.reset()
-	s.identicalCodeMatches, s.rescoredRowCount, s.hitTopK = s.identicalCodeMatches[:0], 0, 0
+	s.identicalCodeMatches, s.rescoredRowCount, s.hitTopK, s.drifted = s.identicalCodeMatches[:0], 0, 0, driftedSearch{}
 }

@@ -22,6 +22,8 @@ const (
 	excessSlope = 2
 	// An unrelated tail rarely has a cosine of significantErrorCount errors of a sketch.
 	significantErrorCount = 3.5
+	// Hardly any row like those of the training has a tail of minDriftedTailRatio times their usual limit.
+	minDriftedTailRatio = 1.2
 )
 
 // encodeSketch takes the row's split vector, whose scratch it overwrites.
@@ -140,4 +142,9 @@ func (t *tailEstimator) computeCorrection(k *kernel, sketch []byte) float64 {
 		return correction
 	}
 	return 0
+}
+
+// IsDrifted reports whether the row with entry in list has a far longer tail than the training rows, as those of a new topic do.
+func (c *Codebook) IsDrifted(list uint32, entry []byte) bool {
+	return c.sketchSize > 0 && getTailNorm(entry) > minDriftedTailRatio*float64(c.findLayer(list).MaxNorm)
 }

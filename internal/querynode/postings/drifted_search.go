@@ -1,0 +1,180 @@
+package postings
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+)
+
+// A row is drifted if it lies mostly outside the codebook's projection, as the rows of a new topic do until the codebook is extended. The order of
+// the lists says little about such rows, so a query of that topic would scan a third of all entries, although only the drifted ones can be near it.
+//
+// Each list therefore marks its blocks with drifted entries, and a drifted query first tries to scan only those, in all lists.
+// Invariant: that result stands only if its hits are far nearer than the best rows of the other blocks in the query's first lists.
+// Otherwise the search starts again, and scans all blocks (journal/index-drifted-search.md).
+
+const (
+	// The best evidenceMatchCount matches in the other blocks of the first evidenceListCount lists stand for all other rows. None of those is
+	// assumed to be nearer than the nearest of these by evidenceMargin times its lead over their median.
+	evidenceListCount, evidenceMatchCount, evidenceMargin = 24, 32, 2
+	// The scan overestimates rows whose tails are nearly parallel to the query's. Finding driftedMatchCount matches refines enough rows to show that.
+	driftedMatchCount = 64
+	// The attempt is made while the marked blocks hold at most maxDriftedShare of the entries.
+	maxDriftedShare = 0.2
+)
+
+// blockSet has a bit for each block of a list. It repeats after 64 blocks, so it can include further ones.
+type blockSet uint64
+
+// blockChoice is the blocks that a scan reads.
+type blockChoice uint8
+
+const (
+	allBlocks blockChoice = iota
+	driftedBlocks
+	otherBlocks
+)
+
+// restrictMasks takes a word for each page of a list with drifted, and clears the bits of the blocks that are not chosen.
+func (c blockChoice) restrictMasks(drifted blockSet, masks []uint64) {
+	if c == allBlocks {
+		return
+	} else if c == otherBlocks {
+		drifted = ^drifted
+	}
+	for block := range len(masks) * pageBlockCount {
+		if drifted>>(block%64)&1 == 0 {
+			masks[block/pageBlockCount] &^= blockMask << (block % pageBlockCount * ivf.BlockRowCount)
+		}
+	}
+}
+
+// recordDriftedBlocks follows a change of the marks of target from previous to next. The caller holds its mutex.
+func (s *storage) recordDriftedBlocks(target *list, previous, next uint64) {
+	if previous != next {
+		target.hasDriftedBlocks.Store(next != 0)
+		s.driftedBlockCount.Add(int64(bits.OnesCount64(next) - bits.OnesCount64(previous)))
+	}
+}
+
+// driftedSearch is the state of a search's attempt.
+type driftedSearch struct {
+	isRejected bool
+	// discardedProbeCount sums the lists of the scans that restartScan has discarded.
+	discardedProbeCount int
+	// minOtherDistance is the result of measureOtherBlocks. It is valid while the scanner has driftedBlocks.
+	minOtherDistance float32
+}
+
+// HasScannedOnlyDriftedBlocks reports whether the latest result has no Extent that another search could follow.
+func (s *Searcher) HasScannedOnlyDriftedBlocks() bool {
+	return s.finder.refiner.scanner.blockChoice == driftedBlocks
+}
+
+func (s *Searcher) shouldSearchDriftedBlocks(query *Query) bool {
+	scanner := &s.finder.refiner.scanner
+	if s.drifted.isRejected || query.isCalibrating || query.MaxDistance != nil || s.HasScannedOnlyDriftedBlocks() {
+		return false
+	}
+	blockCount := scanner.lists.driftedBlockCount.Load()
+	return blockCount > 0 && float64(blockCount*ivf.BlockRowCount) <= maxDriftedShare*float64(scanner.lists.GetEntryCount()) &&
+		scanner.lists.codebook.IsDrifted(scanner.query.GetProbes(1)[0].List, scanner.query.GetOwnEntry()) && !s.hasOnlyOwnHits()
+}
+
+// searchDriftedBlocks follows startHits. Unless isAnswered, it leaves a search of all blocks.
+func (s *Searcher) searchDriftedBlocks(ctx context.Context, query *Query) (isAnswered bool, err error) {
+	if s.shouldSearchDriftedBlocks(query) {
+		err = s.scanDriftedBlocks(ctx, query)
+	}
+	if err != nil || !s.HasScannedOnlyDriftedBlocks() {
+		return false, err
+	}
+	if isAnswered, err = s.rescoreDriftedMatches(ctx, query); isAnswered || err != nil {
+		return isAnswered, err
+	}
+	s.drifted.isRejected = true
+	s.restartScan(query, allBlocks)
+	err = s.prepareQuery(ctx, query)
+	s.startHits(query)
+	return false, err
+}
+
+// restartScan discards all but the rows with the query's own entry and the counts of the work.
+func (s *Searcher) restartScan(query *Query, choice blockChoice) {
+	finder, scanner := &s.finder, &s.finder.refiner.scanner
+	views, scannedRowCount, rejectedCount := finder.views, scanner.scannedRowCount, finder.rejectedCount
+	s.drifted.discardedProbeCount += scanner.probeCount
+	finder.finishQuery()
+	s.members.reset()
+	finder.startQuery(views, query)
+	s.hitTopK, scanner.blockChoice, scanner.scannedRowCount, finder.rejectedCount = 0, choice, scannedRowCount, rejectedCount
+}
+
+// measureOtherBlocks returns a distance that the rows of the unmarked blocks are assumed to exceed.
+func (s *Searcher) measureOtherBlocks(ctx context.Context, query *Query) (minDistance float32, _ error) {
+	// A filter would leave too few of them.
+	s.restartScan(&Query{Vector: query.Vector, TopK: 1, Yield: query.Yield}, otherBlocks)
+	for _, probeCount := range []int{initialProbeCount, evidenceListCount} {
+		if err := s.finder.scanLists(ctx, probeCount); err != nil {
+			return 0, err
+		}
+	}
+	matches, err := s.finder.findMatches(ctx, evidenceMatchCount)
+	if err != nil || len(matches) < evidenceMatchCount {
+		return -infinity, err
+	}
+	s.hits = s.hits[:0]
+	s.rescoreRows(matches)
+	var distances [evidenceMatchCount]float32
+	for index := range matches {
+		distances[index] = matches[index].distance
+	}
+	slices.Sort(distances[:])
+	return distances[0] - float32(evidenceMargin*(distances[evidenceMatchCount/2]-distances[0])), nil
+}
+
+func (s *Searcher) scanDriftedBlocks(ctx context.Context, query *Query) (err error) {
+	scanner := &s.finder.refiner.scanner
+	if s.drifted.minOtherDistance, err = s.measureOtherBlocks(ctx, query); err != nil {
+		return err
+	}
+	s.restartScan(query, driftedBlocks)
+	if s.startHits(query); s.drifted.minOtherDistance == -infinity {
+		return nil
+	}
+	// The query's own list keeps rank 0.
+	ownList, probeCount := scanner.query.GetProbes(1)[0].List, 1
+	for list := range uint32(scanner.lists.codebook.ListCount()) {
+		if list != ownList && scanner.lists.getList(list).hasDriftedBlocks.Load() && (scanner.selection == nil || scanner.selection.HasList(list)) {
+			scanner.query.InsertProbe(probeCount, scanner.query.GetProbe(list))
+			if probeCount++; probeCount%listGroupSize == 0 {
+				s.finder.yieldCore()
+			}
+		}
+	}
+	if err := s.finder.scanLists(ctx, 1); err != nil {
+		return err
+	}
+	return s.finder.scanLists(ctx, probeCount)
+}
+
+// rescoreDriftedMatches reports whether the hits are nearer than the rows of the other blocks.
+func (s *Searcher) rescoreDriftedMatches(ctx context.Context, query *Query) (isAnswered bool, err error) {
+	limit := s.drifted.minOtherDistance
+	// The limit keeps a filter that rejects the topic from reading all of it.
+	matches, err := s.finder.findMatchesThrough(ctx, max(query.TopK, driftedMatchCount), limit)
+	if err != nil || estimateMatchCount(matches, query.TopK) > len(matches) {
+		return false, err
+	}
+	if s.mayHaveFewMatches() {
+		if matchCount, err := s.finder.countMatches(ctx, minMatchCount); err != nil || matchCount < minMatchCount {
+			return false, err
+		}
+	}
+	if _, err := s.rescoreBestMatches(ctx, query.TopK); err != nil {
+		return false, err
+	}
+	return len(s.hits) == query.TopK && s.getHitBound(query.countPossibleHits(query.TopK)) < limit, nil
+}

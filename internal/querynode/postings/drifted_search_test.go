@@ -1,0 +1,54 @@
+package postings_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+func TestSearchOfANewTopicScansOnlyItsBlocks(t *testing.T) {
+	t.Parallel()
+	const dimension, trainedRowCount, driftedRowCount, queryCount = 768, 60_000, 400, 200
+	for _, metric := range []vector.Metric{vector.Cosine, vector.Dot} {
+		set, space := driftingSet{synthetic.New(1, dimension), trainedRowCount}, vector.Space{Dimension: dimension, Metric: metric}
+		c := newCorpusWithCodebook(t, set, space, trainCodebook(t, set, space, 20_000), trainedRowCount+driftedRowCount)
+		w := c.newWorkload(t, queryCount, 10, "")
+		var totals searchTotals
+		for range queryCount {
+			c.runSearch(t, w, defaultTarget, &totals)
+		}
+		t.Logf("%v: recall %.3f, %d entries", metric, totals.getRecall(), totals.scannedCount/queryCount)
+		require.Less(t, totals.scannedCount/queryCount, trainedRowCount/4, metric)
+		for _, nodeCount := range []int{1, 3} {
+			c.requireRecall(t, w, defaultTarget, nodeCount, fmt.Sprint("new topic, ", metric))
+		}
+
+		// The keys of the topic are key-60000 to key-60399.
+		for _, expression := range []string{"attributes.random < 0.5", `!key.matches("^key-60...$")`, `key.matches("^key-(6000|1...).$")`} {
+			c.requireRecall(t, c.newWorkload(t, queryCount/2, 20, expression), defaultTarget, 1, expression)
+		}
+
+		few := c.newWorkload(t, 1, 10, `key.matches("^key-(600[0-4].|1.)$")`)
+		query := few.queries[0]
+		query.TargetRecall = defaultTarget
+		result, err := c.searcher.Search(t.Context(), c.slots, &query)
+		require.NoError(t, err)
+		require.True(t, result.IsExact)
+
+		query = w.queries[0]
+		query.TargetRecall = defaultTarget
+		first, err := c.searcher.Search(t.Context(), c.slots, &query)
+		require.NoError(t, err)
+		require.True(t, c.searcher.HasScannedOnlyDriftedBlocks())
+		query.TopK = 3 * driftedRowCount
+		deeper, err := c.searcher.Deepen(t.Context(), &query)
+		require.NoError(t, err)
+		require.False(t, c.searcher.HasScannedOnlyDriftedBlocks())
+		require.Len(t, deeper.Hits, query.TopK)
+		require.Greater(t, deeper.ProbeCount, first.ProbeCount)
+	}
+}

@@ -1,0 +1,39 @@
+# Searching a new topic before its extension
+
+## Problem
+
+Until the [first extension](index-extensions.md) serves, a query of a new topic scans a quarter to a half of all entries, because the order of the lists says little about its neighbors. That cost grows with the collection.
+In `marketplace`, 750 such queries a second saturated the machine for the first 2-3 s. But once a few hundred rows of the topic have arrived, all neighbors are among those:
+on the generator, the tenth is at a distance of 0.15-0.22, and the nearest older row at 0.30.
+
+## Design
+
+An entry has the norm of its tail. In units of the codebook's usual limit, that of 20,000 older rows was at most 1.18, and that of 99.9% of the topic's rows above 1.2. A list marks each block with an entry above 1.2 in one word.
+A query above 1.2 first rescores the best 32 rows of the unmarked blocks in its first 24 lists. It then scans the marked blocks of all lists, and returns their hits if those are far nearer. Otherwise it starts again as a usual search.
+
+Such a search has no extent, so other mirror sets decide by themselves. The attempt is omitted if over a fifth of the entries are in marked blocks, with `max_distance`, and without a projection.
+
+## Results
+
+These are held-out queries for a top 10 in process, among 500,000 generated rows in shoots, with 135,000 entries. A quarter of the later rows are of the topic. Cells have single runs of 300 queries, or 1,500 in the last row, before and after.
+
+| Rows of the topic | Entries | Refined rows | µs | Recall |
+|---|---|---|---|---|
+| 50 | 143,600; 140,600 | 35,000; 33,100 | 4,930; 5,546 | 0.996; 0.996 |
+| 250 | 100,500; 31,800 | 15,300; 3,800 | 2,433; 769 | 0.999; 0.999 |
+| 1,000 | 59,800; 7,800 | 1,600; 900 | 588; 263 | 0.995; 0.998 |
+| 4,000 | 51,700; 10,400 | 2,900; 2,200 | 1,144; 589 | 0.989; 0.985 |
+| 16,000 | 51,200; 24,200 | 8,700; 8,700 | 1,903; 1,171 | 0.981; 0.985 |
+
+The entries before grow with the collection, and those after only with the topic and the size of 36 lists. **The gain at 10 million rows was not measured.** A query that precedes the rows of its topic costs as much as before.
+A topic whose tails overlap with those of the older rows gains nothing.
+
+## Wrong guesses
+
+| Attempt | Result |
+|---|---|
+| Mark a tail of twice the usual limit | Under 1% of the topic was marked |
+| Leave the second entries of groups unmarked, since the scan needs only the first | They then counted as older rows near the query, and most attempts were rejected. Two changes of the evidence, from the scan's estimates to refined ones and then to exact distances, were made before this was found, and the earlier forms were not tried again |
+| A margin of one lead instead of two | It also answers most queries at 250 rows, with 5,800 entries. The wider margin was kept, for data with heavier tails than the generator's |
+| Find only ten matches | 1.1% of the searches were below 0.5, against 0.3% before and 0.4% with 64. A lower limit for the marks did not help |
+| Mark all entries after a list's first drifted one | Rejected on paper: one stray row would mark the rest of its list |
