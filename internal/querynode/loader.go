@@ -41,6 +41,8 @@ type shardLoader struct {
 	failSubscription atomic.Pointer[context.CancelCauseFunc]
 	// unloadTime is zero while the placement includes the node. Only followPlacement uses it.
 	unloadTime time.Time
+	// isMoveTarget is set until the placement has the node serve the shard.
+	isMoveTarget atomic.Bool
 	// reloadNeeded signals a change of shouldOmitCodes, or an unfinished reload.
 	shouldOmitCodes atomic.Bool
 	reloadNeeded    wait.Signal
@@ -240,10 +242,15 @@ func (l *shardLoader) ReportSubscriptionEnd(cause error) {
 	l.logger.Info("log subscription ended", "applied", l.shard.applied.Load(), "cause", cause)
 }
 
-func (l *shardLoader) RetainSegments(m manifest.Manifest) {
+func (l *shardLoader) PrepareCache(ctx context.Context, m manifest.Manifest) error {
 	if err := l.cache.RetainSegments(l.shard.id, m); err != nil {
 		l.logger.Warn("cache cleanup failed", "error", err)
 	}
+	hasReplica := false
+	if l.AccessReplica(func(*replica.Replica) { hasReplica = true }); hasReplica {
+		return nil
+	}
+	return l.cache.ReserveSpace(ctx, l.shard.id, l.getSpace(), m, l.isMoveTarget.Load())
 }
 
 func (l *shardLoader) LoadSegment(ctx context.Context, entry manifest.Segment) (*replica.Segment, error) {
@@ -296,4 +303,5 @@ func (l *shardLoader) unloadShard() {
 		index.Reset()
 	}
 	l.loader.ReleaseSegments()
+	l.cache.ReleaseSpace(l.shard.id)
 }

@@ -167,6 +167,7 @@ func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection,
 		case loader == nil || !now.Before(loader.unloadTime):
 			continue
 		}
+		loader.isMoveTarget.Store(!next.isServing[shardIndex])
 		loader.observeIndex(state.Indexes[schema.Id])
 		next.loaders[shardIndex] = loader
 		next.shardIndexes = append(next.shardIndexes, shardIndex)

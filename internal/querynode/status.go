@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/diskcache"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -33,6 +34,10 @@ func (n *queryNode) checkShardsLoaded(context.Context) (err error) {
 	}
 	for loader := range n.getAssignment().iterateLoaders() {
 		served := loader.shard
+		if err := served.loadError.Load(); err != nil && errors.Is(*err, diskcache.ErrLacksSpace) {
+			// The node has refused the move, and serves its own shards.
+			continue
+		}
 		var attachTime time.Time
 		served.accessReplica(func(*replica.Replica) { attachTime = served.attachTime })
 		isLoaded := !attachTime.IsZero() && !served.isCorrupt.Load()
@@ -159,7 +164,7 @@ func (n *queryNode) newShardStatus(served *servedShard) *querypb.ShardStatus {
 		shardStatus.StalenessNs = new(int64(n.readClock() - freshTime))
 	}
 	if err := served.loadError.Load(); err != nil {
-		shardStatus.LoadError = strings.ToValidUTF8((*err).Error(), "?")
+		shardStatus.LoadError, shardStatus.LacksSpace = strings.ToValidUTF8((*err).Error(), "?"), errors.Is(*err, diskcache.ErrLacksSpace)
 	} else if err := n.memory.checkKeyIndexLimit(served.id.Collection); err != nil {
 		shardStatus.LoadError = err.Error()
 	}

@@ -100,6 +100,6 @@ func (d loaderDriver) ReportSubscriptionEnd(cause error) {
 
 // The simulated node has no cache, no memory limit and no mapped files.
 
-func (loaderDriver) RetainSegments(manifest.Manifest) {}
+func (loaderDriver) PrepareCache(context.Context, manifest.Manifest) error { return nil }
 func (loaderDriver) DiscardReplicaIfCorrupt()         {}
 func (loaderDriver) DiscardReplicaIfExhausted() bool  { return false }

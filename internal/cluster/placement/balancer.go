@@ -91,9 +91,12 @@ type replicaSet struct {
 	members    []*loadedNode
 	// candidates are the nodes that may become members.
 	candidates []*loadedNode
-	// failedNodes cannot build the lists of the collection.
-	failedNodes []*loadedNode
+	// failedNodes cannot build the lists of the collection, and fullNodes lack the disk space for another of its shards.
+	failedNodes, fullNodes []*loadedNode
 }
+
+// isOptionalMove reports whether source, which may be nil, could keep its replica.
+func isOptionalMove(source *loadedNode) bool { return source != nil && !source.mustRelease() }
 
 // wouldLoseLists reports whether a move from source, which may be nil, to target could not complete.
 func (s *replicaSet) wouldLoseLists(source, target *loadedNode) bool {
@@ -149,10 +152,14 @@ func (s *replicaSet) compareCosts(x, y, excluded *loadedNode) int {
 // if every candidate is a member.
 func (s *replicaSet) findTarget(source *loadedNode) (best *loadedNode) {
 	getRank := func(node *loadedNode) int {
-		if slices.Contains(s.failedNodes, node) {
-			return 2*node.getHealthRank() + 1
+		switch {
+		case slices.Contains(s.fullNodes, node):
+			return 3*node.getHealthRank() + 2
+		case slices.Contains(s.failedNodes, node):
+			return 3*node.getHealthRank() + 1
+		default:
+			return 3 * node.getHealthRank()
 		}
-		return 2 * node.getHealthRank()
 	}
 	for _, node := range s.candidates {
 		if slices.Contains(s.members, node) {
@@ -196,7 +203,8 @@ func (s *replicaSet) findWorstMember() *loadedNode {
 
 // startMove replaces source, which may be nil, by target. It returns nil if target cannot take a replica now.
 func (s *replicaSet) startMove(source, target *loadedNode) *metapb.Move {
-	if target == nil || !target.acceptsReplicas() || target.incomingMoveCount >= s.balancer.maxMovesPerNode || s.wouldLoseLists(source, target) {
+	if target == nil || !target.acceptsReplicas() || target.incomingMoveCount >= s.balancer.maxMovesPerNode || s.wouldLoseLists(source, target) ||
+		isOptionalMove(source) && slices.Contains(s.fullNodes, target) {
 		return nil
 	}
 	move := &metapb.Move{Target: target.Name}

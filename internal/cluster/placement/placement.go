@@ -59,7 +59,7 @@ type Replica struct {
 	Node       string
 }
 
-// NodeIndex identifies the inverted lists of a collection on a query node.
+// NodeIndex identifies a collection, or its inverted lists, on a query node.
 type NodeIndex struct {
 	Collection uint64
 	Node       string
@@ -79,6 +79,9 @@ type State struct {
 	ShardsWithLists map[Replica]bool
 	// FailedIndexes holds the lists that a node has recently been unable to build.
 	FailedIndexes map[NodeIndex]bool
+	// RefusedShards holds the targets of moves whose shard does not fit their disk, and FullNodes the nodes that have recently refused one.
+	RefusedShards map[Replica]bool
+	FullNodes     map[NodeIndex]bool
 	// GroupReports holds the reports of log leaders. It matters only for moving groups.
 	GroupReports map[Replica]*metapb.GroupReport
 }

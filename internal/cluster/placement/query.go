@@ -30,8 +30,13 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 		draft.DrainedQueryReplicaCount = uint32(max(min(policy.QueryReplicaCount, len(state.QueryNodes))-replicaCount, 0))
 		sets := make([]*replicaSet, len(draft.Shards))
 		failedNodes := slices.DeleteFunc(slices.Clone(nodes.nodes), func(node *loadedNode) bool { return !state.FailedIndexes[NodeIndex{draft.collectionID, node.Name}] })
+		fullNodes := slices.DeleteFunc(slices.Clone(nodes.nodes), func(node *loadedNode) bool { return !state.FullNodes[NodeIndex{draft.collectionID, node.Name}] })
 		for index, shard := range draft.Shards {
-			sets[index] = &replicaSet{balancer: nodes, draftIndex: draftIndex, candidates: nodes.nodes, failedNodes: failedNodes}
+			sets[index] = &replicaSet{balancer: nodes, draftIndex: draftIndex, candidates: nodes.nodes, failedNodes: failedNodes, fullNodes: fullNodes}
+			// A move that is needed starts again below, to another node if there is one. Otherwise its target keeps trying and reports why.
+			if state.RefusedShards[Replica{draft.collectionID, uint32(index), shard.QueryMove.GetTarget()}] {
+				recordQueryMove(shard, nil)
+			}
 			if isEmergencyMove(shard, replicaCount) &&
 				(nodes.getNode(shard.QueryMove.Target).IsDown || slices.ContainsFunc(nodes.getNodes(shard.QueryNodes), (*loadedNode).acceptsReplicas)) {
 				recordQueryMove(shard, nil)
@@ -133,7 +138,7 @@ func (s *replicaSet) startEmergencyMove() *metapb.Move {
 		return nil
 	}
 	target := s.findTarget(nil)
-	if target == nil || !target.acceptsReplicas() {
+	if target == nil || !target.acceptsReplicas() || slices.Contains(s.fullNodes, target) {
 		candidates := s.candidates
 		s.candidates = s.balancer.nodes
 		target, s.candidates = s.findTarget(nil), candidates

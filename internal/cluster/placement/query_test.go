@@ -64,6 +64,47 @@ func TestOnlyAShardWithoutReplicasSkipsTheReplacementDelay(t *testing.T) {
 	}
 }
 
+func TestMovesAvoidANodeWithAFullDisk(t *testing.T) {
+	for _, hasIndex := range []bool{false, true} {
+		m := newModel(t, 4, 1, 12)
+		if m.policy.QueryReplicaCount = 1; hasIndex {
+			m.Indexes[1] = &metapb.Index{}
+		}
+		m.runUntilStable()
+		m.RefusedShards, m.FullNodes, m.ReadyShards = map[Replica]bool{}, map[NodeIndex]bool{}, nil
+		// planAndRefuse returns the targets of the moves once the nodes that isFull selects have refused theirs.
+		planAndRefuse := func(isFull func(name string) bool) (targets []string) {
+			for range 10 {
+				maps.Copy(m.Placements, Plan(m.State, m.policy))
+				clear(m.RefusedShards)
+				targets = nil
+				for index, shard := range m.Placements[1].Shards {
+					for _, name := range shard.LoadingQueryNodes {
+						if targets = append(targets, name); isFull(name) {
+							m.RefusedShards[Replica{1, uint32(index), name}], m.FullNodes[NodeIndex{1, name}] = true, true
+						}
+					}
+				}
+			}
+			require.Empty(t, Plan(m.State, m.policy), "the placement does not alternate")
+			return targets
+		}
+		isAnyNode, spareName := func(string) bool { return true }, m.QueryNodes[3].Name
+
+		m.QueryNodes[0].Weight, m.QueryNodes[1].Weight = FullWeight*2/3, FullWeight*4/3
+		require.Empty(t, planAndRefuse(isAnyNode), "a rebalancing is given up")
+		require.NotEmpty(t, m.FullNodes)
+
+		clear(m.FullNodes)
+		m.setDown([]string{m.QueryNodes[0].Name}, true)
+		require.Equal(t, []string{spareName}, slices.Compact(planAndRefuse(func(name string) bool { return name != spareName })))
+		require.NotEmpty(t, planAndRefuse(isAnyNode), "a shard without a replica keeps a target, which reports the cause")
+
+		m.setDown([]string{m.QueryNodes[0].Name}, false)
+		require.Empty(t, planAndRefuse(isAnyNode))
+	}
+}
+
 func TestCollectionWithoutQueryNodesWaitsUntilNoMoreRegister(t *testing.T) {
 	m := newModel(t, 8, 1, 64)
 	startedNodes := slices.Clone(m.QueryNodes)

@@ -43,6 +43,8 @@ type term struct {
 	queryWeights  weightTracker[queryPoll]
 	// indexFailureTimes holds when a query node last reported that it cannot build its lists.
 	indexFailureTimes map[placement.NodeIndex]time.Time
+	// refusalTimes holds when it last reported that another shard does not fit its disk.
+	refusalTimes map[placement.NodeIndex]time.Time
 	// lastWriteTime paces placement writes, each of which every node receives and decodes.
 	lastWriteTime time.Time
 	// The inputs of the last plan that changed nothing and had no move to wait for.
@@ -95,6 +97,7 @@ func (c *coordinator) reconcile(ctx context.Context, state *metastore.CatalogSta
 	}
 	if c.term == nil {
 		c.term = &term{liveness: newLivenessTracker(time.Now(), c.config.ReplacementDelay), indexFailureTimes: map[placement.NodeIndex]time.Time{}}
+		c.term.refusalTimes = map[placement.NodeIndex]time.Time{}
 		c.term.queryWeights.weights = placement.ReadQueryWeights(state.Placements)
 		c.runtime.Logger.Info("elected coordinator", "revision", state.Revision)
 	}
@@ -134,7 +137,7 @@ func (c *coordinator) updatePlacements(ctx context.Context, catalogState *metast
 	}
 	hasMoves := c.collectReports(ctx, catalogState, &state)
 	changes := placement.Plan(state, c.config.Policy)
-	if len(changes) == 0 && !hasMoves && len(state.FailedIndexes) == 0 {
+	if len(changes) == 0 && !hasMoves && len(state.FailedIndexes)+len(state.FullNodes) == 0 {
 		c.term.stableRevision, c.term.stableNodes = catalogState.Revision, nodes
 	}
 	storedCount, err := c.runtime.Meta.PutPlacements(ctx, catalogState, changes)

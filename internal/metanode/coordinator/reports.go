@@ -14,9 +14,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
-// indexFailureTimeout is how long no shard leaves its lists for a node that could not build any. A success does not end
+// targetFailureTimeout is how long moves avoid a node that could not build its lists, or lacked disk space. A success does not end
 // it, because the canceled moves may have been the cause.
-const indexFailureTimeout = 5 * time.Minute
+const targetFailureTimeout = 5 * time.Minute
 
 // collectReports fills state with the nodes' reports on the collections that have moves, and returns
 // whether there are any.
@@ -32,22 +32,35 @@ func (c *coordinator) collectReports(ctx context.Context, catalogState *metastor
 		}
 	}
 	state.GroupReports = pollReplicas(ctx, c, listLiveNodes(catalogState, metapb.RoleLog), logCollections, readGroupReports)
-	state.ReadyShards, state.ShardsWithLists = map[placement.Replica]bool{}, map[placement.Replica]bool{}
+	state.ReadyShards, state.ShardsWithLists, state.RefusedShards = map[placement.Replica]bool{}, map[placement.Replica]bool{}, map[placement.Replica]bool{}
 	for replica, report := range pollReplicas(ctx, c, listLiveNodes(catalogState, metapb.RoleQuery), queryCollections, readShardReports) {
 		state.ReadyShards[replica], state.ShardsWithLists[replica] = report.isFresh, report.hasLists
+		index := placement.NodeIndex{Collection: replica.Collection, Node: replica.Node}
 		if report.cannotBuildLists {
-			c.term.indexFailureTimes[placement.NodeIndex{Collection: replica.Collection, Node: replica.Node}] = time.Now()
+			c.term.indexFailureTimes[index] = time.Now()
+		}
+		if state.RefusedShards[replica] = report.lacksSpace; report.lacksSpace {
+			if c.term.refusalTimes[index].IsZero() {
+				c.runtime.Logger.Warn("a query node lacks the disk space for another shard", "query_node", replica.Node, "collection", catalogState.Collections[replica.Collection].GetName())
+			}
+			c.term.refusalTimes[index] = time.Now()
 		}
 	}
-	state.FailedIndexes = map[placement.NodeIndex]bool{}
-	for index, failureTime := range c.term.indexFailureTimes {
-		if time.Since(failureTime) < indexFailureTimeout {
-			state.FailedIndexes[index] = true
-		} else {
-			delete(c.term.indexFailureTimes, index)
-		}
-	}
+	state.FailedIndexes, state.FullNodes = selectRecentFailures(c.term.indexFailureTimes), selectRecentFailures(c.term.refusalTimes)
 	return len(logCollections)+len(queryCollections) > 0
+}
+
+// selectRecentFailures deletes the other entries of failureTimes.
+func selectRecentFailures(failureTimes map[placement.NodeIndex]time.Time) map[placement.NodeIndex]bool {
+	isRecent := map[placement.NodeIndex]bool{}
+	for index, failureTime := range failureTimes {
+		if time.Since(failureTime) < targetFailureTimeout {
+			isRecent[index] = true
+		} else {
+			delete(failureTimes, index)
+		}
+	}
+	return isRecent
 }
 
 // suspectUnresponsiveLogNodes marks the live elements of nodes that do not answer as placement.Suspect. A lease outlives
@@ -104,7 +117,7 @@ func readGroupReports(ctx context.Context, connection *grpc.ClientConn, collecti
 	return reports, err
 }
 
-type shardReport struct{ isFresh, hasLists, cannotBuildLists bool }
+type shardReport struct{ isFresh, hasLists, cannotBuildLists, lacksSpace bool }
 
 func readShardReports(ctx context.Context, connection *grpc.ClientConn, collectionID uint64) (map[uint32]shardReport, error) {
 	response, err := querypb.NewQueryClient(connection).GetStatus(ctx, &querypb.GetStatusRequest{CollectionId: collectionID})
@@ -113,7 +126,7 @@ func readShardReports(ctx context.Context, connection *grpc.ClientConn, collecti
 	hasError := slices.ContainsFunc(response.GetIndexes(), func(index *querypb.IndexStatus) bool { return index.Error != "" })
 	reports := map[uint32]shardReport{}
 	for _, status := range response.GetShards() {
-		reports[status.Shard] = shardReport{status.IsFresh, hasLists, hasError && !hasLists}
+		reports[status.Shard] = shardReport{status.IsFresh, hasLists, hasError && !hasLists, status.LacksSpace}
 	}
 	return reports, err
 }

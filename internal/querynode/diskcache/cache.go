@@ -46,6 +46,7 @@ type Cache struct {
 	// scrubTargets is a set of *scrubTarget.
 	scrubTargets sync.Map
 	dirtyFiles   dirtyFiles
+	reservations reservations
 }
 
 // New returns a cache in directory that downloads from objects. injector may be nil.

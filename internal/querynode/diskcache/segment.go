@@ -47,6 +47,7 @@ func (c *Cache) LoadSegment(ctx context.Context, shardID shard.ID, space vector.
 	if err != nil {
 		return nil, fmt.Errorf("load segment %s: %w", entry.GetObjectKey(shardID), err)
 	}
+	c.reservations.releaseSegment(shardID, entry.SegmentID)
 	return loaded, nil
 }
 

@@ -35,8 +35,8 @@ type Driver interface {
 	// ReceiveManifest returns the latest watched manifest that it has not yet returned, or the zero value.
 	// It blocks only if mayWait is set.
 	ReceiveManifest(ctx context.Context, mayWait bool) (manifest.Manifest, error)
-	// RetainSegments deletes the cached files that m does not name.
-	RetainSegments(m manifest.Manifest)
+	// PrepareCache deletes the cached files that m does not name. It fails if the node refuses the space for the others.
+	PrepareCache(ctx context.Context, m manifest.Manifest) error
 	// LoadSegment returns the first reference to a verified segment.
 	LoadSegment(ctx context.Context, entry manifest.Segment) (*replica.Segment, error)
 	// Subscribe applies the records after position to the replica, until it calls fail or the Loader unsubscribes.
@@ -202,7 +202,9 @@ func (l *Loader) installManifest(m manifest.Manifest, segments []*replica.Segmen
 // LoadSegments returns the segments of m in order. They are valid until the next call.
 func (l *Loader) LoadSegments(ctx context.Context, m manifest.Manifest) ([]*replica.Segment, error) {
 	l.releaseSegmentsExcept(m)
-	l.driver.RetainSegments(m)
+	if err := l.driver.PrepareCache(ctx, m); err != nil {
+		return nil, err
+	}
 	segments := make([]*replica.Segment, len(m.Segments))
 	for index, entry := range m.Segments {
 		if l.segments[entry.SegmentID] == nil {

@@ -33,8 +33,8 @@ func (d *failingDriver) LoadSegment(context.Context, manifest.Segment) (*replica
 	return &replica.Segment{}, nil
 }
 
-func (*failingDriver) RetainSegments(manifest.Manifest) {}
-func (*failingDriver) ReportAttempt(string, int, error) {}
+func (*failingDriver) PrepareCache(context.Context, manifest.Manifest) error { return nil }
+func (*failingDriver) ReportAttempt(string, int, error)                      {}
 
 func TestBackoffGrowsOnlyWithoutProgress(t *testing.T) {
 	var m manifest.Manifest

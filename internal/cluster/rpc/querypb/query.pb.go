@@ -2762,6 +2762,8 @@ type ShardStatus struct {
 	SpilledBytes  uint64 `protobuf:"varint,10,opt,name=spilled_bytes,json=spilledBytes,proto3" json:"spilled_bytes,omitempty"`
 	// Why the latest load or handoff failed. Empty if it succeeded.
 	LoadError string `protobuf:"bytes,11,opt,name=load_error,json=loadError,proto3" json:"load_error,omitempty"`
+	// The node is the target of a move, and has refused it because the shard would not fit its disk.
+	LacksSpace bool `protobuf:"varint,31,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	// Every write that was acknowledged this long ago is applied. Absent until the shard has caught up once.
 	StalenessNs *int64 `protobuf:"varint,15,opt,name=staleness_ns,json=stalenessNs,proto3,oneof" json:"staleness_ns,omitempty"`
 	// The ID of the collection's text index if that has been built for the shard, and otherwise zero.
@@ -2875,6 +2877,13 @@ func (x *ShardStatus) GetLoadError() string {
 		return x.LoadError
 	}
 	return ""
+}
+
+func (x *ShardStatus) GetLacksSpace() bool {
+	if x != nil {
+		return x.LacksSpace
+	}
+	return false
 }
 
 func (x *ShardStatus) GetStalenessNs() int64 {
@@ -3630,7 +3639,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x15max_omitted_row_count\x18\x03 \x01(\x04R\x12maxOmittedRowCount\x12#\n" +
 	"\rcomplete_size\x18\x04 \x01(\x04R\fcompleteSize\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xca\x03\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xeb\x03\n" +
 	"\vShardStatus\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x19\n" +
@@ -3646,7 +3655,9 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\rspilled_bytes\x18\n" +
 	" \x01(\x04R\fspilledBytes\x12\x1d\n" +
 	"\n" +
-	"load_error\x18\v \x01(\tR\tloadError\x12&\n" +
+	"load_error\x18\v \x01(\tR\tloadError\x12\x1f\n" +
+	"\vlacks_space\x18\x1f \x01(\bR\n" +
+	"lacksSpace\x12&\n" +
 	"\fstaleness_ns\x18\x0f \x01(\x03H\x00R\vstalenessNs\x88\x01\x01\x12\"\n" +
 	"\rtext_index_id\x18\x1e \x01(\x06R\vtextIndexIdB\x0f\n" +
 	"\r_staleness_ns\"\xc2\x02\n" +

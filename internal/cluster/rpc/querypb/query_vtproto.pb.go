@@ -996,6 +996,7 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.ResidentBytes = m.ResidentBytes
 	r.SpilledBytes = m.SpilledBytes
 	r.LoadError = m.LoadError
+	r.LacksSpace = m.LacksSpace
 	r.TextIndexId = m.TextIndexId
 	if rhs := m.StalenessNs; rhs != nil {
 		tmpVal := *rhs
@@ -2609,6 +2610,9 @@ func (this *ShardStatus) EqualVT(that *ShardStatus) bool {
 		return false
 	}
 	if this.TextIndexId != that.TextIndexId {
+		return false
+	}
+	if this.LacksSpace != that.LacksSpace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5570,6 +5574,18 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksSpace {
+		i--
+		if m.LacksSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.TextIndexId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TextIndexId))
@@ -7168,6 +7184,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.TextIndexId != 0 {
 		n += 10
+	}
+	if m.LacksSpace {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14538,6 +14557,26 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TextIndexId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22917,6 +22956,26 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TextIndexId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

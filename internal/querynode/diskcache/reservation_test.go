@@ -1,0 +1,38 @@
+package diskcache
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
+)
+
+func TestMoveIsRefusedUnlessItFitsBesideOtherLoads(t *testing.T) {
+	directory := t.TempDir()
+	volume, err := disk.GetSpace(directory)
+	require.NoError(t, err)
+	cache, segmentID := New(directory, nil, nil, 0), manifest.SegmentID{End: 1}
+	reserveSpace := func(shardIndex uint32, size int64, isMove bool) error {
+		m := manifest.Manifest{Segments: []manifest.Segment{{SegmentID: segmentID, Size: size, RowCount: 1}}}
+		return cache.ReserveSpace(t.Context(), shard.ID{Index: shardIndex}, vector.Space{Dimension: 8, Metric: vector.L2}, m, isMove)
+	}
+	// Other processes change the free space, so the sizes are far from it.
+	const smallSize = 1 << 20
+	largeSize := 100 * volume.FreeBytes
+	require.ErrorIs(t, reserveSpace(0, largeSize, true), ErrLacksSpace)
+	require.NoError(t, reserveSpace(1, smallSize, true), "a refused move reserves nothing")
+
+	require.NoError(t, reserveSpace(0, largeSize, false), "the node's own shard is always tried")
+	require.ErrorIs(t, reserveSpace(1, smallSize, true), ErrLacksSpace)
+	cache.reservations.releaseSegment(shard.ID{}, segmentID)
+	require.NoError(t, reserveSpace(1, smallSize, true))
+
+	require.NoError(t, reserveSpace(0, largeSize, false))
+	cache.ReleaseSpace(shard.ID{})
+	cache.ReleaseSpace(shard.ID{Index: 1})
+	require.Zero(t, cache.reservations.totalBytes)
+}
