@@ -155,20 +155,44 @@ func (p *preloader) verifySampledKeys(ctx context.Context) error {
 	return nil
 }
 
-// verifyPlantedNeighbors searches one query at a time, so that the latency is that of a lone search.
+// verifyPlantedNeighbors searches one query at a time, so that the latency is that of a lone search. An index may omit a
+// neighbor, so its answers give a recall, and exact searches must find all.
 func (p *preloader) verifyPlantedNeighbors(ctx context.Context) error {
-	latencies := newLatencyRecorder()
+	latencies, hits := newLatencyRecorder(), make([][]checker.Hit, p.config.PlantedSearchCount)
 	defer func() { p.report.SearchLatency = SearchLatency(latencies.endInterval()) }()
-	for index := range uint64(p.config.PlantedSearchCount) {
-		start := time.Now()
-		response, err := p.client.Search(ctx, p.collection, client.Query{Vector: p.set.GetQueryVector(index), TopK: checker.PlantedNeighborCount})
+	findHits := func(index int, isExact bool) ([]checker.Hit, error) {
+		response, err := p.client.Search(ctx, p.collection, client.Query{Vector: p.set.GetQueryVector(uint64(index)), TopK: checker.PlantedNeighborCount, Exact: isExact})
 		if err != nil {
+			return nil, fmt.Errorf("search with exact=%t: %w", isExact, err)
+		}
+		return load.ConvertHits(response.Hits), nil
+	}
+	for index := range hits {
+		start := time.Now()
+		var err error
+		if hits[index], err = findHits(index, false); err != nil {
 			p.report.FailedSearchCount++
-			return fmt.Errorf("search: %w", err)
+			return err
 		}
 		latencies.recordLatency(time.Since(start))
-		p.set.CheckSearch(index, load.ConvertHits(response.Hits))
+		p.set.CheckHits(p.set.GetQueryVector(uint64(index)), checker.Filter{}, hits[index])
 		p.report.CompletedSearchCount++
+	}
+	// Query nodes share one scan among concurrent exact searches.
+	var group errgroup.Group
+	exactHits := make([][]checker.Hit, len(hits))
+	for index := range hits {
+		group.Go(func() (err error) {
+			exactHits[index], err = findHits(index, true)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index := range hits {
+		p.set.CheckSearch(uint64(index), exactHits[index])
+		p.report.addRecallCounts(map[string]checker.RecallCounts{"planted": checker.CompareHits(hits[index], exactHits[index])})
 		p.report.ExactCheckCount++
 	}
 	return nil
