@@ -101,5 +101,5 @@ func (d loaderDriver) ReportSubscriptionEnd(cause error) {
 // The simulated node has no cache, no memory limit and no mapped files.
 
 func (loaderDriver) PrepareCache(context.Context, manifest.Manifest) error { return nil }
-func (loaderDriver) DiscardReplicaIfCorrupt()         {}
-func (loaderDriver) DiscardReplicaIfExhausted() bool  { return false }
+func (loaderDriver) DiscardReplicaIfCorrupt()                              {}
+func (loaderDriver) DiscardReplicaIfExhausted() bool                       { return false }
