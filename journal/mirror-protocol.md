@@ -63,7 +63,7 @@ All figures are from three shared cores of a machine with a load average of 30 t
 
 Copies of the 3 KB vector and system calls dominate the profiles of the mirror, and of the source's query node and gateway. At 40,000 rows/s the mirror and the source therefore need about 0.8 cores each.
 
-`veclog bench mirror` at 6,000 rows/s over 40 shards, which is the target's rate for each shard, three alternating runs each:
+`veclog bench mirror` at 6,000 rows/s over 20,000 keys and 40 shards, which is the target's rate for each shard, three alternating runs each:
 
 | Variant | Lag p99 | Mirror, µs a row | More in the source | Target | Findable p99 without and with the mirror |
 |---|---|---|---|---|---|

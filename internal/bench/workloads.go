@@ -33,8 +33,9 @@ func ListWorkloads() []Workload {
 	recovery := peak768
 	recovery.PreloadRowCount, recovery.Duration = 1_000_000, 20*time.Second
 
+	// With a fixed key set, the probes of both measurements search the same number of rows.
 	mirror := peak768
-	mirror.Duration, mirror.ProbeRate = 30*time.Second, 100
+	mirror.Duration, mirror.ProbeRate, mirror.PreloadRowCount, mirror.KeyCount = 20*time.Second, 50, 200_000, 200_000
 
 	ceiling := peak
 	ceiling.RowRate, ceiling.SingleRowFraction, ceiling.RetryWrites = 0, 0, false
