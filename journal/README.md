@@ -161,6 +161,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [attribute-filters](attribute-filters.md) | Evaluating CEL on stored bytes | Current |
 | [attribute-index](attribute-index.md) | Inverted indexes for exact filtered searches | Superseded by [term-index](term-index.md) |
 | [term-index](term-index.md) | Tiered term files across shards, against vellum and roaring | Current |
+| [text-index](text-index.md) | BM25 on the term index, the collection's statistics, and tantivy | Current |
 | [filter-planner](filter-planner.md) | How a read uses the term index: direct scoring, postings by position and by list, and full passes | Current |
 | [filter-compilation](filter-compilation.md) | Fast compilation, and bounds on a filter's cost | Current |
 | [declared-attributes](declared-attributes.md) | Declarations, and loops in filters | Current |

@@ -139,10 +139,10 @@ func (s *textSearch) addCandidates(ctx context.Context, candidates []termindex.S
 }
 
 func (s *textSearch) addRow(ctx context.Context, row replica.StoredRow, score float32) error {
-	if s.query.filter == nil {
-		s.core.Yield()
-	} else if isMatch, err := s.verifier.matchRow(ctx, s.query.filter, row); !isMatch {
-		return err
+	if s.query.filter != nil {
+		if isMatch, err := s.verifier.matchRow(ctx, s.query.filter, row); !isMatch {
+			return err
+		}
 	}
 	s.hits = append(s.hits, replica.Hit{StoredRow: row, Distance: -score})
 	return nil
