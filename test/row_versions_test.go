@@ -2,12 +2,14 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -209,6 +211,24 @@ func TestVersionsSurviveTruncationSnapshotsAndBackups(t *testing.T) {
 		result := insertRows(t, c, name, client.Row{Key: "live", Vector: []float32{3, 3}, Version: 5},
 			client.Row{Key: "deleted", Vector: []float32{3, 3}, Version: math.MaxUint64}, client.Row{Key: "absent", Vector: []float32{3, 3}, Version: 6})
 		require.Equal(t, []string{"live", "deleted", "absent"}, result.SkippedKeys, name)
+	}
+}
+
+func TestTombstonesStopAtTheKeyIndexLimit(t *testing.T) {
+	t.Parallel()
+	const batchSize, maxBatchCount = 2000, 250
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1, QueryNodeCount: 1, ExtraFlags: map[string][]string{"query": {"--memory-limit=16MiB"}}})
+	name := cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 2, TombstoneRetention: time.Hour}).Name
+	insertRows(t, cluster.Client, name, makePhoto("live", nil))
+	for batchIndex, isFull := 0, false; !isFull; batchIndex++ {
+		require.Less(t, batchIndex, maxBatchCount)
+		var keys []string
+		for index := range batchSize {
+			keys = append(keys, fmt.Sprint(batchIndex*batchSize+index))
+		}
+		_, err := cluster.Client.Delete(harness.NewContext(t), name, keys, client.WithVersions(slices.Repeat([]uint64{1}, batchSize)...), client.WithoutRetries())
+		isFull = errors.Is(err, client.ErrOverloaded) && strings.Contains(err.Error(), "--memory-limit")
+		require.Len(t, getRows(t, cluster.Client, name, "live"), 1)
 	}
 }
 

@@ -176,7 +176,7 @@ func (b *memoryBudget) getInsertRefusal(nodeName string, collectionID uint64) st
 	if !b.exceedsKeyIndexShare(collectionID, limit) {
 		return ""
 	}
-	return fmt.Sprintf("the collection's indexes on query node %s take %d bytes, its share of %d (at most half of --memory-limit); delete rows, raise the limit or add query nodes",
+	return fmt.Sprintf("the collection's indexes on query node %s take %d bytes, its share of %d (at most half of --memory-limit); raise the limit, add query nodes, or delete rows that have no version",
 		nodeName, b.getKeyIndexBytes(collectionID), limit)
 }
 

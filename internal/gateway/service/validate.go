@@ -66,6 +66,10 @@ func (w *Writer) checkRowFormats(rows []record.Row) error {
 		return nil
 	}
 	for index, row := range rows {
+		if row.Version != 0 {
+			return apierror.NewInvalid("rows[%d]: a version requires feature version %d and a tombstone_retention, but the cluster has feature version %d; complete the upgrade (key %.64q)",
+				index, feature.Version5, version, string(row.Key))
+		}
 		if attributes.GetRoot(row.Attributes).HasNullElement() {
 			return apierror.NewInvalid("rows[%d]: a list has a null element, which requires feature version %d, but the cluster has %d; "+
 				"complete the upgrade, or remove the element (key %.64q)", index, feature.Version5, version, string(row.Key))

@@ -188,7 +188,9 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 			err = w.checkRowFormats(prepared.rows)
 		}
 	case *veclogv1.DeleteRequest:
-		prepared.rows, err = buildDeleteRows(typed)
+		if prepared.rows, err = buildDeleteRows(typed); err == nil {
+			err = w.checkRowFormats(prepared.rows)
+		}
 	}
 	if err != nil {
 		w.releaseWrite(&prepared, false)

@@ -111,6 +111,10 @@ type admissionDecision struct {
 func (a *admissionControl) checkRecord(g *Group, s *shardLog, r record.Record) admissionDecision {
 	size := int64(len(r.Bytes()))
 	decision := a.checkSize(g, s, size)
+	if decision.keyIndexRefusal != nil && r.HasVersions() {
+		// A tombstone with a version takes index memory instead of freeing it.
+		decision.deleteReason = admission.KeyIndexMemory
+	}
 	if decision.insertReason != admission.Admitted {
 		s.refusedSize, s.refusalTime = size, g.worker.now
 		g.activate() // The maintenance may request a seal.

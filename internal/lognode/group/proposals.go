@@ -133,7 +133,6 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 	accepted = g.worker.writeIndexes[:0]
 	logTime := g.state.getLogTime()
 	decision := g.host.admission.checkRecord(g, s, task.record)
-	s.hasVersions = s.hasVersions || task.record.HasVersions()
 	tracker, keyHashes, versions := l.trackRecord(s, task.record)
 	checkpoint := g.host.Catalog.checkpoints.get(s.id)
 	endRow, isLogClosed := 0, g.state.isLogClosed()
@@ -189,6 +188,7 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 		if tracker != nil && !l.resolveConflicts(s, tracker, tracked, sender) {
 			continue
 		}
+		s.hasVersions = s.hasVersions || task.record.HasVersions()
 		if skip.Condition != nil {
 			if skips == nil {
 				skips = map[int]record.RowSkip{}

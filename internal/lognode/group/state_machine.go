@@ -68,7 +68,7 @@ type shardLog struct {
 	// retryEntryCount is the size of retries as of the last takeRetryEntryChange.
 	retryEntryCount int64
 	subscriptions   []*Subscription
-	// hasVersions is set from the first row with a version on. A leader sets it when it receives one, even if that never commits.
+	// hasVersions is set from the first row with a version on. A leader sets it when it accepts one, even if that never commits.
 	hasVersions bool
 }
 
