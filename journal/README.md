@@ -167,6 +167,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [declared-attributes](declared-attributes.md) | Declarations, and loops in filters | Current |
 | [declared-type-binding](declared-type-binding.md) | Declared timestamps, dotted names and partition columns | Current |
 | [conditional-writes](conditional-writes.md) | Optimistic updates and conditions | Current |
+| [row-versions](row-versions.md) | Versions that outlive deletes, and how a plain write keeps them | Current |
 | [scan-order](scan-order.md) | A scan order that survives rewrites | Current |
 | [grouped-search](grouped-search.md) | Grouped and batched searches | Current |
 | [result-pages](result-pages.md) | Pages that repeat no hit | Superseded by [page-token](page-token.md) |
