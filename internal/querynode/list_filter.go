@@ -74,8 +74,10 @@ func (f *listFilter) useCachedEntries(selection *postings.Selection) {
 	}
 }
 
+// prefersCachedRange is false for an attribute that is independent of the vectors, unless most rows have their own entries.
+// The codes of such a range exclude few large groups, and are slow to build for those.
 func (f *listFilter) prefersCachedRange() bool {
-	return f.lookup.prefersCachedRange(f.testCount, f.passedCount, f.search.HasFewGroups())
+	return f.lookup.isFarFromMatches(f.testCount, f.passedCount) || max(f.testCount, f.lookup.estimateTestCount()) >= minJudgedTestCount && f.search.HasFewGroups()
 }
 
 func (f *listFilter) selectCachedRange() (isSelected bool) {
@@ -134,9 +136,14 @@ func (f *listFilter) checkWork() {
 	case f.needsRestart:
 	case f.mayCacheRange && f.prefersCachedRange():
 		f.needsRestart = f.selectCachedRange()
-	case f.workLimit > 0 && time.Duration(f.testCount)*rowTestTime+time.Duration(f.search.GetScannedEntryCount())*entryScanTime > f.workLimit:
+	case f.workLimit > 0 && f.exceedsWorkLimit():
 		f.needsRestart, f.prefersListing = true, true
 	}
+}
+
+func (f *listFilter) exceedsWorkLimit() bool {
+	work := time.Duration(f.testCount)*rowTestTime + time.Duration(f.search.GetScannedEntryCount())*entryScanTime
+	return work > f.workLimit || work > f.workLimit/farWorkDivisor && f.selection == nil && f.lookup.isFarFromMatches(f.testCount, f.passedCount)
 }
 
 // restrictQuery returns query with the filter. It calls stop once the search exceeds a limit of the filter.

@@ -46,10 +46,11 @@ const (
 	unselectedScanTime = time.Millisecond
 	// A search that starts again repeats work of about restartTime.
 	restartTime = 2 * time.Millisecond
-	// Selecting the cached entries of a range saves about as much as it costs at minCachedRangeTestCount tests.
-	minCachedRangeTestCount = 8192
-	// A filter depends on the vectors if minCorrelationRatio times fewer of the tested rows pass than of all rows.
-	minCorrelationRatio = 4
+	// A filter depends on the vectors if, after minJudgedTestCount tests, minCorrelationRatio times fewer of the tested rows have passed than of all rows.
+	// At that many tests, the cached entries of a range also save about as much as they cost.
+	minJudgedTestCount, minCorrelationRatio = 8192, 4
+	// Such a search usually needs several times the work that it has done, so its work limit is farWorkDivisor times lower.
+	farWorkDivisor = 4
 )
 
 // getMaxScoredCount returns the most matches that a search scores one by one although it may use the lists.
@@ -88,13 +89,9 @@ func (l *termLookup) prefersListing() bool {
 	return l.matches.GetMaxCount() <= minListedCount || l.estimateListingTime() <= l.estimateTestingTime()
 }
 
-// prefersCachedRange takes the counts of the tests that a search has made so far. The codes of a range exclude few large groups of an
-// independent attribute, and are slow to build for those, so such a range is cached only if most rows have their own entries.
-func (l *termLookup) prefersCachedRange(testCount, passedCount int64, hasFewGroups bool) bool {
-	if hasFewGroups {
-		return max(testCount, l.estimateTestCount()) >= minCachedRangeTestCount
-	}
-	return testCount >= minCachedRangeTestCount && float64(minCorrelationRatio*passedCount)/float64(testCount) < float64(l.matches.EstimateCount())/float64(l.liveRowCount)
+// isFarFromMatches takes the counts of the tests that a search has made so far, and reports whether they show that the filter excludes the query's surroundings.
+func (l *termLookup) isFarFromMatches(testCount, passedCount int64) bool {
+	return testCount >= minJudgedTestCount && float64(minCorrelationRatio*passedCount)/float64(testCount) < float64(l.matches.EstimateCount())/float64(l.liveRowCount)
 }
 
 // getMaxLocatedCount returns the number of listed matches beyond which a search tests rows after all. The operands of a conjunction can

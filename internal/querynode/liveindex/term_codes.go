@@ -299,10 +299,8 @@ func (s *codeSearch) updateColumn(selector *termquery.Selector) *codedColumn {
 // raiseMarks adds the rows of the search's views beyond the marks to their terms. It fails if a row is corrupt.
 func (s *codeSearch) raiseMarks(column *codedColumn) (isIntact bool) {
 	column.marks = slices.Clone(column.marks)
-	extractor := termquery.NewExtractor(column.key.Column)
-	var verifier replica.RowVerifier
-	var rows []termindex.RowID
-	var rowTerms []*postings.CodedTerm
+	var rowIDs []termindex.RowID
+	var rows []replica.StoredRow
 	for shardIndex, applied := range s.applied {
 		mark, slot := &column.marks[shardIndex], s.searcher.slots[shardIndex]
 		if applied <= mark.position {
@@ -310,26 +308,34 @@ func (s *codeSearch) raiseMarks(column *codedColumn) (isIntact bool) {
 		}
 		view := s.searcher.views[slot].View
 		for position := mark.position + 1; column.codedTermCount > 0 && mark.position > 0 && position <= applied; position++ {
-			row, isStored := view.FindStoredRow(position)
-			if !isStored {
+			if row, isStored := view.FindStoredRow(position); isStored {
+				rowIDs, rows = append(rowIDs, termindex.NewRowID(uint32(shardIndex), position)), append(rows, row)
+			} else {
 				// Only a write up to the checkpoint can have made a compaction drop the row.
 				mark.minPosition = max(mark.minPosition, view.Manifest().Checkpoint)
-				continue
-			}
-			if verifier.VerifyFields(row) != nil {
-				return false
-			}
-			// A row has one term.
-			terms, ends := extractor.ExtractTerms(row.GetKey(), row.GetAttributes())
-			if term := column.findTerm(terms[ends[0]:ends[1]]); term != nil && term.Lists != nil {
-				rows, rowTerms = append(rows, termindex.NewRowID(uint32(shardIndex), position)), append(rowTerms, &term.CodedTerm)
 			}
 		}
 		if mark.position, mark.slot = applied, slot; view.GetCorruption() != nil {
 			return false
 		}
 	}
-	column.codes.AddRows(s.layers.lists, s.searcher.slots, rows, func(index int) *postings.CodedTerm { return rowTerms[index] })
+	return s.addNewRows(column, rowIDs, rows)
+}
+
+// addNewRows adds those of rows that have a cached term. rowIDs[i] is the ID of rows[i], and is overwritten.
+func (s *codeSearch) addNewRows(column *codedColumn, rowIDs []termindex.RowID, rows []replica.StoredRow) (isIntact bool) {
+	extractor, rowTerms := termquery.NewExtractor(column.key.Column), make([]*postings.CodedTerm, 0, len(rows))
+	for index, row := range rows {
+		if index%replica.PrefetchRowCount == 0 && new(replica.RowVerifier).VerifyRowFields(rows[index:min(index+replica.PrefetchRowCount, len(rows))]) != nil {
+			return false
+		}
+		// A row has one term.
+		terms, ends := extractor.ExtractTerms(row.GetKey(), row.GetAttributes())
+		if term := column.findTerm(terms[ends[0]:ends[1]]); term != nil && term.Lists != nil {
+			rowIDs[len(rowTerms)], rowTerms = rowIDs[index], append(rowTerms, &term.CodedTerm)
+		}
+	}
+	column.codes.AddRows(s.layers.lists, s.searcher.slots, rowIDs[:len(rowTerms)], func(index int) *postings.CodedTerm { return rowTerms[index] })
 	return true
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
@@ -18,6 +19,7 @@ const (
 	overflowGrowth = 4
 	// The codes of entriesPerWord entries share an atomic word.
 	entriesPerWord = 4
+	pageWordCount  = pageRowCount / entriesPerWord
 )
 
 // CodeSet has a bit for each code.
@@ -30,13 +32,39 @@ func (s *CodeSet) Add(code uint8) { s[code/64] |= 1 << (code % 64) }
 type acceptedCodes struct {
 	set   CodeSet
 	table [math.MaxUint8 + 1]uint8
+	// onlyCode has the code of a set of one in each byte, and is otherwise 0.
+	onlyCode uint64
 }
 
 func (a *acceptedCodes) assignSet(set CodeSet) {
-	a.set = set
+	count, sum := 0, 0
 	for code := range a.table {
 		a.table[code] = uint8(set[code/64] >> (code % 64) & 1)
+		count, sum = count+int(a.table[code]), sum+code*int(a.table[code])
 	}
+	a.set, a.onlyCode = set, uint64(convertBool(count == 1)*sum)*0x0101010101010101
+}
+
+// selectPage takes the words of one page, and returns a bit for each entry that has an accepted code.
+func (a *acceptedCodes) selectPage(words []atomic.Uint64) (selected uint64) {
+	if a.onlyCode != 0 {
+		const lowBits, entryBits, gatherFactor = 0x7f7f7f7f7f7f7f7f, 0x0080008000800080, 1<<53 | 1<<38 | 1<<23 | 1<<8
+		for index := range words {
+			// The highest bit of a byte of differences is set unless it has the code. The product moves the bits of the four entries to the top.
+			differences := words[index].Load() ^ a.onlyCode
+			differences |= differences&lowBits + lowBits
+			selected = selected>>entriesPerWord | (^(differences&(differences>>8))&entryBits)*gatherFactor>>60<<60
+		}
+		return selected
+	}
+	accepted := &a.table
+	for index := range words {
+		word := words[index].Load()
+		rows := accepted[uint8(word)] | accepted[uint8(word>>8)] | (accepted[uint8(word>>16)]|accepted[uint8(word>>24)])<<1 |
+			(accepted[uint8(word>>32)]|accepted[uint8(word>>40)])<<2 | (accepted[uint8(word>>48)]|accepted[uint8(word>>56)])<<3
+		selected = selected>>entriesPerWord | uint64(rows)<<60
+	}
+	return selected
 }
 
 // overflowSet is a CodeSet with the index of its entry in the FirstCode lowest bits. It is zero while it is unused.
@@ -57,14 +85,31 @@ type EntryCodes struct {
 }
 
 type codedList struct {
-	// words is nil, or is replaced when it grows. It repeats with the period of the locator's indexes.
-	words atomic.Pointer[[]atomic.Uint64]
-	// overflows is nil, or is replaced when it grows. Only the writer uses overflowCount, the number of its sets that are in use.
-	overflows     atomic.Pointer[[]overflowSet]
+	// words repeats with the period of the locator's indexes.
+	words growingSlice[atomic.Uint64]
+	// Only the writer uses overflowCount, the number of overflows that are in use.
+	overflows     growingSlice[overflowSet]
 	overflowCount uint32
 	// generation is that of the list when the codes were created. isStale is set once a row had a location of another.
 	generation uint32
 	isStale    atomic.Bool
+}
+
+// growingSlice is a slice that one writer replaces by longer ones. Unlike a pointer to a slice, it costs a reader no further cache miss.
+type growingSlice[Element any] struct {
+	first  atomic.Pointer[Element]
+	length atomic.Int32
+}
+
+// loadElements loads the length first, so the elements are at least that many.
+func (s *growingSlice[Element]) loadElements() []Element {
+	length := s.length.Load()
+	return unsafe.Slice(s.first.Load(), length)
+}
+
+func (s *growingSlice[Element]) storeElements(grown []Element) {
+	s.first.Store(&grown[0])
+	s.length.Store(int32(len(grown)))
 }
 
 // NewEntryCodes returns codes without rows, or nil while rows cannot be located.
@@ -147,10 +192,10 @@ func (c *EntryCodes) AddRows(l *Lists, slots []Slot, rows []termindex.RowID, get
 // addEntries takes the period of the locator's indexes. Its short loops let the CPU overlap the cache misses of all entries.
 func (c *EntryCodes) addEntries(entries []codedEntry, period int) {
 	for _, entry := range entries {
-		c.prefetchSink += uint64(len(c.lists[entry.getList()].loadWords()))
+		c.prefetchSink += uint64(len(c.lists[entry.getList()].words.loadElements()))
 	}
 	for _, entry := range entries {
-		if words, wordIndex := c.lists[entry.getList()].loadWords(), entry.getIndex()&(period-1)/entriesPerWord; wordIndex < len(words) {
+		if words, wordIndex := c.lists[entry.getList()].words.loadElements(), entry.getIndex()&(period-1)/entriesPerWord; wordIndex < len(words) {
 			c.prefetchSink += words[wordIndex].Load()
 		}
 	}
@@ -177,7 +222,7 @@ func (c *EntryCodes) addEntries(entries []codedEntry, period int) {
 }
 
 func (c *EntryCodes) findOrAddOverflow(target *codedList, entryIndex int) *overflowSet {
-	sets := loadSlice(&target.overflows)
+	sets := target.overflows.loadElements()
 	for index := range sets[:target.overflowCount] {
 		if sets[index].getEntryIndex() == entryIndex {
 			return &sets[index]
@@ -191,7 +236,7 @@ func (c *EntryCodes) findOrAddOverflow(target *codedList, entryIndex int) *overf
 			}
 		}
 		c.byteCount.Add(int64(getCapacitySize(grown) - getCapacitySize(sets)))
-		target.overflows.Store(&grown)
+		target.overflows.storeElements(grown)
 		sets = grown
 	}
 	added := &sets[target.overflowCount]
@@ -202,34 +247,24 @@ func (c *EntryCodes) findOrAddOverflow(target *codedList, entryIndex int) *overf
 
 // growWords returns the words of target, which are then at least count.
 func (c *EntryCodes) growWords(target *codedList, count int) []atomic.Uint64 {
-	previous := target.loadWords()
+	previous := target.words.loadElements()
 	if count <= len(previous) {
 		return previous
 	}
-	const pageWordCount = pageRowCount / entriesPerWord
 	grown := make([]atomic.Uint64, (count+pageWordCount-1)/pageWordCount*pageWordCount)
 	for index := range previous {
 		grown[index].Store(previous[index].Load())
 	}
-	target.words.Store(&grown)
+	target.words.storeElements(grown)
 	c.byteCount.Add(int64(8 * (len(grown) - len(previous))))
 	return grown
-}
-
-func (l *codedList) loadWords() []atomic.Uint64 { return loadSlice(&l.words) }
-
-func loadSlice[Element any](pointer *atomic.Pointer[[]Element]) []Element {
-	if elements := pointer.Load(); elements != nil {
-		return *elements
-	}
-	return nil
 }
 
 // prefetchLists overlaps the cache misses of selectEntries for up to listGroupSize lists. The result only keeps the loads.
 func (c *EntryCodes) prefetchLists(lists []uint32) (sum byte) {
 	var words [2 * listGroupSize][]atomic.Uint64
 	for index, list := range lists {
-		words[2*index], words[2*index+1] = c.lists[list].loadWords(), cast.Slice[atomic.Uint64](loadSlice(&c.lists[list].overflows))
+		words[2*index], words[2*index+1] = c.lists[list].words.loadElements(), cast.Slice[atomic.Uint64](c.lists[list].overflows.loadElements())
 	}
 	const lineWordCount = 8
 	for _, listWords := range words[:2*len(lists)] {
@@ -243,13 +278,9 @@ func (c *EntryCodes) prefetchLists(lists []uint32) (sum byte) {
 // selectEntries sets the bits of the entries of list with one of accepted, in a word for each page. It fails if the codes do not describe generation.
 func (c *EntryCodes) selectEntries(list, generation uint32, codes *acceptedCodes, selected []uint64) (isValid bool) {
 	source := &c.lists[list]
-	words, accepted, overflows := source.loadWords(), &codes.table, loadSlice(&source.overflows)
-	for index := range min(len(words), len(selected)*pageRowCount/entriesPerWord) {
-		if word := words[index].Load(); word != 0 {
-			rows := accepted[uint8(word)] | accepted[uint8(word>>8)] | (accepted[uint8(word>>16)]|accepted[uint8(word>>24)])<<1 |
-				(accepted[uint8(word>>32)]|accepted[uint8(word>>40)])<<2 | (accepted[uint8(word>>48)]|accepted[uint8(word>>56)])<<3
-			selected[index*entriesPerWord/pageRowCount] |= uint64(rows) << (index * entriesPerWord % pageRowCount)
-		}
+	words, overflows := source.words.loadElements(), source.overflows.loadElements()
+	for pageIndex := range min(len(words)/pageWordCount, len(selected)) {
+		selected[pageIndex] |= codes.selectPage(words[pageIndex*pageWordCount:][:pageWordCount])
 	}
 	for index := range overflows {
 		set := &overflows[index]

@@ -37,6 +37,8 @@ type columnMatches struct {
 	// recentRows holds the matches of memtables in ascending order, once recentOnce is done.
 	recentOnce sync.Once
 	recentRows []RowID
+	// recentCount is at least their number.
+	recentCount int
 }
 
 // startLookups reads no file. The caller releases the result's layout.
@@ -91,6 +93,7 @@ func (m *columnMatches) selectRows(lookups []*termquery.Selector, scratch *scrat
 	}
 	for index := range m.memtables {
 		matchCount := m.memtables[index].selectRows(lookups)
+		m.recentCount += matchCount
 		m.maxCount, m.listingCost = m.maxCount+int64(matchCount), m.listingCost+float64(matchCount*rowListingCost)
 		m.estimate, m.rowCount = m.estimate+float64(matchCount)*readShare, m.rowCount+float64(len(m.memtables[index].rowIDs))*readShare
 	}
@@ -98,6 +101,7 @@ func (m *columnMatches) selectRows(lookups []*termquery.Selector, scratch *scrat
 
 func (m *columnMatches) getRecentRows(scratch *scratch) []RowID {
 	m.recentOnce.Do(func() {
+		m.recentRows = make([]RowID, 0, m.recentCount)
 		for index := range m.memtables {
 			m.recentRows = m.memtables[index].appendRows(m.recentRows)
 		}
