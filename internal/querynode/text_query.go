@@ -25,7 +25,10 @@ func parseTextQuery(indexes *collectionIndexSet, request *querypb.TextQuery) (*t
 		return nil, nil
 	}
 	column, exists := indexes.terms.FindTextColumn(request.IndexId)
-	if !exists {
+	if !exists && indexes.terms.IsTextIndexDropped(request.IndexId) {
+		// With any other code, the gateway would repeat the read until its deadline.
+		return nil, status.Error(codes.InvalidArgument, "text: the text index was dropped during the call")
+	} else if !exists {
 		return nil, status.Errorf(codes.Unavailable, "the node's catalog lacks the text index with ID %016x", request.IndexId)
 	}
 	weights, meanLength := request.Weights, request.MeanLength

@@ -88,7 +88,15 @@ func TestKeywordSearchWaitsForALargeBuildAndThenOrdersTiesByKey(t *testing.T) {
 	cancel()
 	_, err = f.node.Search(ctx, request)
 	require.Equal(t, codes.Canceled, status.Code(err), err)
-	request.Text.IndexId++
-	_, err = f.node.Search(t.Context(), request)
-	require.Equal(t, codes.Unavailable, status.Code(err), err)
+}
+
+func TestOnlyATextIndexThatTheNodeHasNotSeenYetIsWorthARetry(t *testing.T) {
+	f := newFixture(t).startNode()
+	droppedID := f.createTextIndex()
+	require.NoError(t, f.meta.Catalog.DropTextIndex(t.Context(), f.schema.Id))
+	currentID := f.createTextIndex()
+	for indexID, expected := range map[uint64]codes.Code{droppedID: codes.InvalidArgument, currentID: codes.OK, currentID + 1: codes.Unavailable} {
+		_, err := f.node.Count(t.Context(), &querypb.CountRequest{Selection: f.selectHeads(testTimeout), Text: &querypb.TextQuery{IndexId: indexID, Words: []string{"photo"}}})
+		require.Equal(t, expected, status.Code(err), err)
+	}
 }

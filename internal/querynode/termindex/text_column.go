@@ -1,6 +1,7 @@
 package termindex
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -12,14 +13,18 @@ import (
 type textIndex struct {
 	id  uint64
 	key termquery.Column
+	// droppedID is that of the latest text index that the catalog has lost, or 0.
+	droppedID uint64
 }
 
 // SetTextIndex takes the collection's text index, or nil. Unlike the other columns, its column follows the catalog and not the lookups.
 func (c *Collection) SetTextIndex(index *metapb.TextIndex) {
-	if current := c.text.Load(); current != nil && current.id == index.GetId() {
-		return
-	}
 	next := &textIndex{id: index.GetId()}
+	if current := c.text.Load(); current != nil && current.id == next.id {
+		return
+	} else if current != nil {
+		next.droppedID = cmp.Or(current.id, current.droppedID)
+	}
 	if index != nil {
 		next.key = termquery.NewWordColumn(analyzer.Language(index.Language), index.Attributes)
 	}
@@ -50,6 +55,12 @@ func (c *Collection) FindTextColumn(indexID uint64) (key termquery.Column, exist
 		return text.key, true
 	}
 	return key, false
+}
+
+// IsTextIndexDropped reports whether the node has seen the drop of the text index with indexID. It remembers only the latest.
+func (c *Collection) IsTextIndexDropped(indexID uint64) bool {
+	text := c.text.Load()
+	return text != nil && text.droppedID == indexID
 }
 
 // GetBuiltTextIndexID returns the ID of the text index if it covers a shard's positions up to applied, and otherwise 0.

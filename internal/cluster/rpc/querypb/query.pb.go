@@ -663,7 +663,7 @@ func (x *Reranking) GetRanksAllMatches() bool {
 // TextQuery is a text that a gateway has split into words. It requires feature version 5.
 type TextQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ID of the text index. A node that knows another one, or none, fails with UNAVAILABLE.
+	// The ID of the text index. A node fails with INVALID_ARGUMENT if it has seen that dropped, and with UNAVAILABLE if it has not seen it yet.
 	IndexId uint64 `protobuf:"fixed64,1,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
 	// Distinct and ascending. Without words, no row matches.
 	Words            []string `protobuf:"bytes,2,rep,name=words,proto3" json:"words,omitempty"`
