@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
@@ -93,23 +92,6 @@ type codedList struct {
 	// generation is that of the list when the codes were created. isStale is set once a row had a location of another.
 	generation uint32
 	isStale    atomic.Bool
-}
-
-// growingSlice is a slice that one writer replaces by longer ones. Unlike a pointer to a slice, it costs a reader no further cache miss.
-type growingSlice[Element any] struct {
-	first  atomic.Pointer[Element]
-	length atomic.Int32
-}
-
-// loadElements loads the length first, so the elements are at least that many.
-func (s *growingSlice[Element]) loadElements() []Element {
-	length := s.length.Load()
-	return unsafe.Slice(s.first.Load(), length)
-}
-
-func (s *growingSlice[Element]) storeElements(grown []Element) {
-	s.first.Store(&grown[0])
-	s.length.Store(int32(len(grown)))
 }
 
 // NewEntryCodes returns codes without rows, or nil while rows cannot be located.
@@ -251,10 +233,7 @@ func (c *EntryCodes) growWords(target *codedList, count int) []atomic.Uint64 {
 	if count <= len(previous) {
 		return previous
 	}
-	grown := make([]atomic.Uint64, (count+pageWordCount-1)/pageWordCount*pageWordCount)
-	for index := range previous {
-		grown[index].Store(previous[index].Load())
-	}
+	grown := copyWords(previous, (count+pageWordCount-1)/pageWordCount*pageWordCount)
 	target.words.storeElements(grown)
 	c.byteCount.Add(int64(8 * (len(grown) - len(previous))))
 	return grown

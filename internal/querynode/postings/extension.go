@@ -47,7 +47,7 @@ func (l *Lists) FreeLists(firstList int) {
 
 // AddDuplicate is Add for a row that may have entries already. The lists must be unsettled.
 //
-// It leaves the locator to FinishSettling, and marks its lists, which a Selection then takes whole. Searches of the previous layers go on
+// It leaves the locator to FinishSettling, and marks its entries, which every Selection then includes. Searches of the previous layers go on
 // meanwhile, and could not find a row at its new location.
 func (l *Lists) AddDuplicate(slot Slot, row *Row) {
 	first, second := l.codebook.SplitEntry(row.List, row.Entry)
@@ -63,6 +63,21 @@ func (l *Lists) markDuplicates(target *list) {
 	l.listSetMutex.Lock()
 	defer l.listSetMutex.Unlock()
 	l.listsWithDuplicates[target] = true
+}
+
+// markDuplicate needs the list's mutex.
+func (s *listState) markDuplicate(index int) {
+	words := s.duplicates.loadElements()
+	if index/pageRowCount >= len(words) {
+		words = copyWords(words, len(s.pages))
+		s.duplicates.storeElements(words)
+	}
+	words[index/pageRowCount].Or(1 << (index % pageRowCount))
+}
+
+func (s *listState) isDuplicate(index int) bool {
+	words := s.duplicates.loadElements()
+	return index/pageRowCount < len(words) && words[index/pageRowCount].Load()>>(index%pageRowCount)&1 != 0
 }
 
 // StopLocating must precede the first call of Add on the result of l.ChangeExtensions. The locator can then name lists that l lacks.

@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -99,6 +100,43 @@ func TestSettlingLocatesNoRowInAListThatIsAboutToBeFreed(t *testing.T) {
 	reader.Wait()
 	for range 5 {
 		m.checkSearches()
+	}
+}
+
+func TestSelectionOfUnsettledListsSkipsTheRowsThatArrivedLater(t *testing.T) {
+	const arrivedCount = 20_000
+	for _, seed := range []uint64{1, 2} {
+		m, vectors := newModel(t, seed), map[int][]float32{}
+		addRows := func(firstKey, count int) {
+			clear(vectors)
+			for key := firstKey; key < firstKey+count; key++ {
+				vectors[key] = make([]float32, m.space.Dimension)
+				m.generator.FillRow(vectors[key], uint64(key))
+			}
+			m.applyRows(vectors)
+		}
+		addRows(0, 1000)
+		m.changeExtensions(1, true)
+		moved := m.moveRows(m.listUnsettledRows(), false)
+		require.NotEmpty(t, moved)
+		require.NoError(t, m.lists.RemoveRows(t.Context(), moved, parallel.Workers{}))
+		addRows(1000, arrivedCount)
+		// This sweep moves the marked entries.
+		m.applyRows(map[int][]float32{0: nil, 10: nil, 100: nil, 200: nil, 300: nil, 400: nil, 500: nil})
+		m.sweepLists()
+
+		views, slots := m.acquireViews()
+		searcher := m.lists.NewSearcher(m.space.ComputeDistances)
+		query := postings.Query{Vector: m.drawVector(), TopK: 1000, TargetRecall: 0.9, MaxCandidateCount: 1 << 30, Selection: searcher.StartSelection()}
+		query.TestRows = testEachRow(func(row termindex.RowID) bool { return row.GetPosition() <= 1000 })
+		for position := range uint64(1000) {
+			query.Selection.AddPositions(m.shards[0].slot, []uint64{position + 1})
+		}
+		result, err := searcher.Search(t.Context(), slots, &query)
+		require.NoError(t, err)
+		require.Equal(t, 1000-7, len(result.Hits))
+		require.Less(t, result.RefinedRowCount, 2500, "seed %d", seed)
+		replica.ReleaseAll(views)
 	}
 }
 

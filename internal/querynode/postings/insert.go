@@ -40,7 +40,7 @@ func newMember(row reference, entry *ivf.ListEntry) member {
 // Add adds row, whose position must be new to slot, to a group of its near-duplicates, or else gives it entries. It reads no vector.
 func (l *Lists) Add(slot Slot, row *Row) { l.addRow(slot, row, &l.locator) }
 
-// addRow takes a nil locator for a row whose location must stay as it is.
+// addRow takes a nil locator for a duplicate, whose location must stay as it is.
 func (l *Lists) addRow(slot Slot, row *Row, locator *locator) {
 	first, second := l.codebook.SplitEntry(row.List, row.Entry)
 	added := newReference(slot, row.Position)
@@ -48,7 +48,10 @@ func (l *Lists) addRow(slot Slot, row *Row, locator *locator) {
 		target := l.getList(second.List)
 		target.mutex.Lock()
 		defer target.mutex.Unlock()
-		locator.setLocation(added, true, l.appendEntry(target, added, &second, 0))
+		at := l.appendEntry(target, added, &second, 0)
+		if locator.setLocation(added, true, at); locator == nil {
+			target.state.Load().markDuplicate(at.getIndex())
+		}
 	}
 }
 
@@ -59,13 +62,18 @@ func (l *Lists) addFirstEntry(row reference, entry *ivf.ListEntry, locator *loca
 	defer target.mutex.Unlock()
 	l.countRows(target, 1)
 	index, separation := l.findNearDuplicate(target.state.Load(), entry, buffers)
-	if index < 0 {
+	if isMember = index >= 0; !isMember {
 		l.distinctCount.Add(1)
-		locator.setLocation(row, false, l.appendEntry(target, row, entry, 0))
-		return false
+		at := l.appendEntry(target, row, entry, 0)
+		locator.setLocation(row, false, at)
+		index = at.getIndex()
+	} else {
+		l.joinGroup(target, index, newMember(row, entry), separation, buffers, locator)
 	}
-	l.joinGroup(target, index, newMember(row, entry), separation, buffers, locator)
-	return true
+	if locator == nil {
+		target.state.Load().markDuplicate(index)
+	}
+	return isMember
 }
 
 // findNearDuplicate returns the index of the newest group that entry can join, or else of the nearest row that it can form one with, or -1.
@@ -197,6 +205,9 @@ func (l *Lists) writeEntry(state *listState, named reference, entry *ivf.ListEnt
 			state.pages = append(state.inlinePages[:0], previous.pages...)
 		}
 		state.driftedBlocks.Store(previous.driftedBlocks.Load())
+		if duplicates := previous.duplicates.loadElements(); len(duplicates) > 0 {
+			state.duplicates.storeElements(duplicates)
+		}
 		state.pages = append(state.pages, l.arena.allocatePage())
 		clear(l.layout.getRadii(state.pages[len(state.pages)-1]))
 	}

@@ -77,6 +77,8 @@ type listState struct {
 	pages      []page
 	// driftedBlocks is a blockSet, which includes an entry before entryCount does.
 	driftedBlocks atomic.Uint64
+	// duplicates is empty, or has a bit for each entry that has received a duplicate since the lists were settled. It can be shorter than the list.
+	duplicates growingSlice[atomic.Uint64]
 	// outliers is guarded by the list's mutex.
 	outliers outlierRange
 	// inlinePages backs the pages of a short list, which saves a scan one cache miss.

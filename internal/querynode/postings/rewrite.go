@@ -201,6 +201,7 @@ func (r *listRewrite) replaceState(removed []storedRow) {
 			}
 		}
 		l.readEntry(r.previous, index, r.buffers.stored)
+		nextIndex := int(r.next.entryCount.Load())
 		switch named := l.layout.getReference(r.previous, index); {
 		case !named.isGroup():
 			r.copyRowEntry(named, index, len(memberIndexes) > 0)
@@ -208,6 +209,9 @@ func (r *listRewrite) replaceState(removed []storedRow) {
 			r.copySecondGroupEntry(named, index)
 		default:
 			r.copyGroup(named.getGroupID(), index, memberIndexes)
+		}
+		if !r.resetsLocations && r.previous.isDuplicate(index) && int(r.next.entryCount.Load()) > nextIndex {
+			r.next.markDuplicate(nextIndex)
 		}
 	}
 	target.state.Store(r.next)

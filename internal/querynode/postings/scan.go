@@ -20,7 +20,7 @@ const (
 // loadedList is a snapshot of a list.
 type loadedList struct {
 	entryCount int
-	generation uint32
+	state      *listState
 	pages      []page
 	drifted    blockSet
 }
@@ -186,7 +186,7 @@ func (s *listScanner) loadLists(indexes []uint32) {
 	}
 	lists := s.loadedLists[:len(indexes)]
 	for index := range lists {
-		lists[index] = loadedList{int(states[index].entryCount.Load()), states[index].generation, states[index].pages, blockSet(states[index].driftedBlocks.Load())}
+		lists[index] = loadedList{int(states[index].entryCount.Load()), states[index], states[index].pages, blockSet(states[index].driftedBlocks.Load())}
 	}
 	for index := range lists {
 		if lists[index].entryCount > 0 && lists[index].pages[0].start != nil {
@@ -203,7 +203,7 @@ func (s *listScanner) computeMasks(list uint32, loaded *loadedList) []uint64 {
 		s.masks[index] = ^uint64(0) >> max(0, (index+1)*pageRowCount-loaded.entryCount)
 	}
 	if s.selection != nil {
-		s.selection.restrictMasks(list, loaded.generation, s.masks)
+		s.selection.restrictMasks(list, loaded.state, s.masks)
 	}
 	s.blockChoice.restrictMasks(loaded.drifted, s.masks)
 	return s.masks

@@ -7,7 +7,7 @@ import (
 )
 
 // Selection is the entries that a filtered search scans. It holds a superset of the rows that were added: all members of their groups,
-// the whole of a list that a sweep has just rewritten, and the whole of an unsettled list with duplicates.
+// the whole of a list that a sweep has just rewritten, and the entries with duplicates of unsettled lists.
 type Selection struct {
 	lists *Lists
 	// isAll is set if the locator cannot describe the lists.
@@ -141,8 +141,12 @@ func (s *Selection) HasList(list uint32) bool {
 func (s *Selection) IsAll() bool { return s.isAll }
 
 // restrictMasks takes a word for each page of list, and clears the bits of the entries that are not selected.
-func (s *Selection) restrictMasks(list uint32, generation uint32, masks []uint64) {
-	if s.hasDuplicates(list) {
+func (s *Selection) restrictMasks(list uint32, state *listState, masks []uint64) {
+	generation, duplicates := state.generation, state.duplicates.loadElements()
+	if !s.hasDuplicates(list) {
+		duplicates = nil
+	} else if len(duplicates) == 0 || s.lists.getList(list).settlingID.Load() != s.settlingID {
+		// The lists may have been settled since the rows were located. That has cleared the marks of the rows which the locator lacked.
 		return
 	}
 	var buffer [maxComparedPageCount]uint64
@@ -162,6 +166,10 @@ func (s *Selection) restrictMasks(list uint32, generation uint32, masks []uint64
 		}
 	}
 	for index := range masks {
-		masks[index] &= selected[index&(period-1)]
+		word := selected[index&(period-1)]
+		if index < len(duplicates) {
+			word |= duplicates[index].Load()
+		}
+		masks[index] &= word
 	}
 }
