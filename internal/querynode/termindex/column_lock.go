@@ -10,14 +10,14 @@ import (
 )
 
 const (
-	// rowsPerLock bounds the time for which a large record delays a lookup.
-	rowsPerLock = 32
-	// Beyond maxDeferredByteCount, the application of a row waits for the column's mutex. deferredRowOverhead is counted for each row.
-	maxDeferredByteCount, deferredRowOverhead = 1 << 20, 128
+	// A goroutine adds the deferred rows once they have deferredBatchByteCount. deferredRowOverhead is counted for each row.
+	deferredBatchByteCount, deferredRowOverhead = 64 << 10, 128
+	// Beyond the column's share of the memory limit, within these bounds, the application of a row waits until they are added.
+	minDeferredByteLimit, maxDeferredByteLimit = 1 << 20, 16 << 20
 )
 
-// columnLock is a mutex for which the application of a row does not wait. All shards share it, and on a busy machine each
-// handoff between waiters takes a scheduling delay, which would limit the node's write rate (journal/term-index.md).
+// columnLock is a mutex that the application of a row does not take. All shards share it, and a holder can take 100 ms on a
+// busy machine, because it allocates a memtable or has lost its core. That would delay every search for a new row (journal/marketplace-tail.md).
 //
 // Invariant: a holder sees every row whose addRecord has returned, in the order of its shard, because column.lock adds the deferred ones.
 type columnLock struct {
@@ -32,7 +32,7 @@ type rowTerms struct {
 	ends  []uint32
 }
 
-// deferredRow has a copy of the terms of a row that was applied while the mutex was held.
+// deferredRow has a copy of the terms of an applied row that no memtable has yet.
 type deferredRow struct {
 	previous *deferredRow
 	// byteCount includes the earlier rows of the list.
@@ -49,27 +49,23 @@ func (c *column) lock() {
 
 func (c *column) unlock() { c.mutex.Unlock() }
 
-// lockUnlessBusy waits only if the deferred rows are at their limit.
-func (c *column) lockUnlessBusy() (isLocked bool) {
-	if last := c.lastDeferred.Load(); last != nil && last.byteCount > maxDeferredByteCount {
-		c.mutex.Lock()
-	} else if !c.mutex.TryLock() {
-		return false
-	}
-	c.addDeferredRowsLocked()
-	return true
+func (c *column) addDeferredRows() {
+	c.lock()
+	c.unlock()
 }
 
 func (c *column) deferRow(shardIndex uint32, position uint64, row rowTerms) {
 	added := &deferredRow{shardIndex: shardIndex, position: position, row: rowTerms{append(make([]byte, 0, len(row.terms)+termKeySize), row.terms...), slices.Clone(row.ends)}}
-	for {
-		added.previous, added.byteCount = c.lastDeferred.Load(), len(row.terms)+4*len(row.ends)+deferredRowOverhead
-		if added.previous != nil {
+	byteCount := len(row.terms) + 4*len(row.ends) + deferredRowOverhead
+	for isAdded := false; !isAdded; isAdded = c.lastDeferred.CompareAndSwap(added.previous, added) {
+		if added.previous, added.byteCount = c.lastDeferred.Load(), byteCount; added.previous != nil {
 			added.byteCount += added.previous.byteCount
 		}
-		if c.lastDeferred.CompareAndSwap(added.previous, added) {
-			return
-		}
+	}
+	if int64(added.byteCount) > min(max(c.collection.node.MemoryLimit/MaxColumnCount, minDeferredByteLimit), maxDeferredByteLimit) {
+		c.addDeferredRows()
+	} else if added.byteCount >= deferredBatchByteCount && added.byteCount-byteCount < deferredBatchByteCount {
+		c.collection.startGoroutine(c.addDeferredRows)
 	}
 }
 
@@ -88,27 +84,15 @@ func (c *column) addDeferredRowsLocked() {
 
 // addRecord adds the rows of committed above the position after.
 func (c *column) addRecord(shardIndex uint32, firstPosition, after uint64, committed record.Record) {
-	extractor, isLocked := c.extractors.Get().(*termquery.Extractor), false
+	extractor := c.extractors.Get().(*termquery.Extractor)
 	defer c.extractors.Put(extractor)
-	// The analysis of a text takes longer than the rest, so the shards do it in parallel.
-	unlocksEachRow := c.key.Kind == termquery.KindWords
 	for index, written := range committed.RowsWithoutVectors() {
-		position := firstPosition + uint64(index)
-		if position <= after {
-			continue
-		}
-		var row rowTerms
-		if !written.Deleted {
-			row.terms, row.ends = extractor.ExtractTerms(written.Key, written.Attributes)
-		}
-		if isLocked = isLocked || c.lockUnlessBusy(); !isLocked {
+		if position := firstPosition + uint64(index); position > after {
+			var row rowTerms
+			if !written.Deleted {
+				row.terms, row.ends = extractor.ExtractTerms(written.Key, written.Attributes)
+			}
 			c.deferRow(shardIndex, position, row)
-		} else if c.addRowLocked(shardIndex, position, row); unlocksEachRow || index%rowsPerLock == rowsPerLock-1 {
-			c.unlock()
-			isLocked = false
 		}
-	}
-	if isLocked {
-		c.unlock()
 	}
 }
