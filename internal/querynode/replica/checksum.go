@@ -118,10 +118,12 @@ func (v *RowVerifier) VerifyVector(row StoredRow) error {
 	return row.part.verifyVector(row.row, row.view.reportCorruption)
 }
 
-// VerifyVectors is VerifyVector for scattered rows whose vectors are in the CPU cache. View.GetCorruption returns the error.
+// VerifyVectors is VerifyVector for scattered rows whose vectors and positions are in the CPU cache. View.GetCorruption returns the error.
 func (v *RowVerifier) VerifyVectors(rows []StoredRow) {
 	for _, row := range rows {
-		v.prefetchSink += row.part.prefetchVectorChecksum(row.row)
+		if checksums := row.part.checksums; checksums != nil {
+			v.prefetchSink += checksums.vectorValues[row.row*crc32.Size]
+		}
 	}
 	for _, row := range rows {
 		_ = v.VerifyVector(row)

@@ -187,12 +187,12 @@ func (c *Chunk) findRow(position uint64) (row int, isStored bool) {
 	return start + index, isStored
 }
 
-// prefetchPosition implements rowFields.
-func (c *Chunk) prefetchPosition(position uint64) byte {
+// appendPositionAddresses appends that of a byte that findRow will read, if there is any.
+func (c *Chunk) appendPositionAddresses(addresses []*byte, position uint64) []*byte {
 	if rowCount := c.getRowCount(); rowCount > 0 && c.deleteCount.Load() > 0 {
-		return c.data[min(int(position-c.firstPosition), rowCount-1)*slotSize]
+		addresses = append(addresses, &c.data[min(int(position-c.firstPosition), rowCount-1)*slotSize])
 	}
-	return 0
+	return addresses
 }
 
 func (c *Chunk) getFieldOffsets(row int) (keyStart, keyEnd, attributesEnd int) {

@@ -19,8 +19,6 @@ type rowFields interface {
 	getPosition(row int) uint64
 	// findRow returns the index of the first row at or after position, which must not precede the batch or chunk.
 	findRow(position uint64) (row int, isStored bool)
-	// prefetchPosition loads bytes that findRow will read. The result has no meaning, but keeps the loads.
-	prefetchPosition(position uint64) byte
 	// PrefetchRow loads bytes that ChecksumRows will read. The result has no meaning, but keeps the loads.
 	PrefetchRow(row int) byte
 	// AppendFieldRanges appends the memory that ChecksumRows reads.

@@ -1,6 +1,9 @@
 package replica
 
-import "runtime"
+import (
+	"runtime"
+	"slices"
+)
 
 // RowLookup names a row that FindLiveRow will be asked for.
 type RowLookup struct {
@@ -9,39 +12,78 @@ type RowLookup struct {
 }
 
 // PrefetchLookups loads what FindLiveRow reads for each of lookups. One call of that takes about eight dependent cache
-// misses, and has too many branches to overlap with the next. Each loop here is short enough for the CPU to overlap
-// the misses of many rows. The result has no meaning, but keeps the loads.
+// misses, and has too many branches to overlap with the next. Each loop here follows one pointer of many rows, and does not branch
+// on what it loads, so the CPU overlaps their misses. The result has no meaning, but keeps the loads.
 //
 //go:noinline
 func PrefetchLookups(lookups []RowLookup) (sum byte) {
+	for group := range slices.Chunk(lookups, PrefetchRowCount) {
+		sum += prefetchSupersededBits(group) + prefetchPositions(group)
+	}
+	return sum
+}
+
+func prefetchSupersededBits(lookups []RowLookup) (sum byte) {
+	var branches [PrefetchRowCount]*setBranch
+	maxHeight := 0
+	for index, lookup := range lookups {
+		branches[index], maxHeight = lookup.View.superseded.root, max(maxHeight, lookup.View.superseded.height)
+	}
+	for level := maxHeight; level > 0; level-- {
+		for index, lookup := range lookups {
+			if branches[index] != nil && level <= lookup.View.superseded.height {
+				branches[index] = branches[index].branches[getChildIndex(lookup.Position, level)]
+			}
+		}
+	}
+	var leaves [PrefetchRowCount]*setLeaf
+	for index, lookup := range lookups {
+		if branches[index] != nil {
+			leaves[index] = branches[index].leaves[getChildIndex(lookup.Position, 0)]
+		}
+	}
+	for index, lookup := range lookups {
+		if leaves[index] != nil {
+			wordIndex, _ := getWordAndMask(lookup.Position)
+			sum += byte(leaves[index].words[wordIndex])
+		}
+	}
+	return sum
+}
+
+func prefetchPositions(lookups []RowLookup) (sum byte) {
 	for _, lookup := range lookups {
 		if positions := lookup.View.layout.firstPositions; len(positions) > 0 {
 			sum += byte(positions[0] + positions[len(positions)/2] + positions[len(positions)-1])
 		}
 	}
-	for _, lookup := range lookups {
-		if lookup.View.superseded.contains(lookup.Position) {
-			sum++
+	var parts [PrefetchRowCount]*part
+	for index, lookup := range lookups {
+		parts[index] = lookup.View.layout.findPart(lookup.Position)
+	}
+	var fields [PrefetchRowCount]rowFields
+	for index, p := range parts[:len(lookups)] {
+		if p != nil {
+			fields[index] = p.fields
 		}
 	}
-	const groupSize = 32
-	for ; len(lookups) > 0; lookups = lookups[min(groupSize, len(lookups)):] {
-		var parts [groupSize]*part
-		group := lookups[:min(groupSize, len(lookups))]
-		for index, lookup := range group {
-			parts[index] = lookup.View.layout.findPart(lookup.Position)
+	for _, loaded := range fields[:len(lookups)] {
+		if sealed, isSealed := loaded.(*sealedRows); isSealed {
+			sum += byte(len(sealed.positions) + len(sealed.omissions))
 		}
-		var fields [groupSize]rowFields
-		for index, p := range parts[:len(group)] {
-			if p != nil {
-				fields[index] = p.fields
-			}
+	}
+	var addresses [2 * PrefetchRowCount]*byte
+	pending := addresses[:0]
+	for index, lookup := range lookups {
+		switch loaded := fields[index].(type) {
+		case *sealedRows:
+			pending = loaded.appendPositionAddresses(pending, lookup.Position)
+		case *Chunk:
+			pending = loaded.appendPositionAddresses(pending, lookup.Position)
 		}
-		for index, lookup := range group {
-			if fields[index] != nil {
-				sum += fields[index].prefetchPosition(lookup.Position)
-			}
-		}
+	}
+	for _, address := range pending {
+		sum += *address
 	}
 	return sum
 }

@@ -5,12 +5,15 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 )
 
 // sealedRows is the rowFields of a batch. It omits the batch rows without a vector.
 type sealedRows struct {
 	batch *segment.Batch
+	// positions is batch.Positions. It saves a lookup one cache miss.
+	positions []uint64
 	// firstPosition and droppedCount, the positions that compaction removed between the first and last batch rows,
 	// confine a search of the mapped positions. A seal needs none.
 	firstPosition, droppedCount uint64
@@ -20,7 +23,7 @@ type sealedRows struct {
 
 func newSealedRows(batch *segment.Batch, vectorCount int) *sealedRows {
 	first, last := batch.Positions[0], batch.Positions[batch.RowCount()-1]
-	s := &sealedRows{batch, first, last - first - uint64(batch.RowCount()-1), make([]int32, 0, batch.RowCount()-vectorCount)}
+	s := &sealedRows{batch, batch.Positions, first, last - first - uint64(batch.RowCount()-1), make([]int32, 0, batch.RowCount()-vectorCount)}
 	for batchRow := 0; len(s.omissions) < cap(s.omissions) && batchRow < batch.RowCount(); batchRow++ {
 		if !batch.HasVector(batchRow) {
 			s.omissions = append(s.omissions, int32(batchRow-len(s.omissions)))
@@ -38,7 +41,7 @@ func (s *sealedRows) getPosition(row int) uint64 {
 	if s.droppedCount == 0 {
 		return s.firstPosition + uint64(s.getBatchRow(row))
 	}
-	return s.batch.Positions[s.getBatchRow(row)]
+	return s.positions[s.getBatchRow(row)]
 }
 
 func (s *sealedRows) findRow(position uint64) (row int, isStored bool) {
@@ -48,12 +51,12 @@ func (s *sealedRows) findRow(position uint64) (row int, isStored bool) {
 }
 
 func (s *sealedRows) findBatchRow(position uint64) (batchRow int, isStored bool) {
-	offset, rowCount := position-s.firstPosition, uint64(s.batch.RowCount())
+	offset, rowCount := position-s.firstPosition, uint64(len(s.positions))
 	if s.droppedCount == 0 {
 		return int(min(offset, rowCount)), offset < rowCount
 	}
 	// The range around the guess doubles until it holds position. That reads one or two cache lines of most batches.
-	positions, guess := s.batch.Positions, s.guessBatchRow(position)
+	positions, guess := s.positions, s.guessBatchRow(position)
 	start, end := guess, guess+1
 	for step := 4; start > 0 && positions[start] > position; step *= 2 {
 		start, end = max(start-step, 0), start
@@ -67,18 +70,19 @@ func (s *sealedRows) findBatchRow(position uint64) (batchRow int, isStored bool)
 
 // guessBatchRow assumes that compaction has dropped positions evenly.
 func (s *sealedRows) guessBatchRow(position uint64) int {
-	rowCount := float64(s.batch.RowCount())
+	rowCount := float64(len(s.positions))
 	return int(min(float64(position-s.firstPosition)*rowCount/(rowCount+float64(s.droppedCount)), rowCount-1))
 }
 
-func (s *sealedRows) prefetchPosition(position uint64) (sum byte) {
-	if guess := s.guessBatchRow(position); s.droppedCount > 0 {
-		sum = byte(s.batch.Positions[guess])
+// appendPositionAddresses appends those of up to two bytes that findRow will read.
+func (s *sealedRows) appendPositionAddresses(addresses []*byte, position uint64) []*byte {
+	if s.droppedCount > 0 {
+		addresses = append(addresses, cast.Pointer[byte](&s.positions[s.guessBatchRow(position)]))
 	}
 	if len(s.omissions) > 0 {
-		sum += byte(s.omissions[len(s.omissions)/2])
+		addresses = append(addresses, cast.Pointer[byte](&s.omissions[len(s.omissions)/2]))
 	}
-	return sum
+	return addresses
 }
 
 func (s *sealedRows) GetKey(row int) []byte { return s.batch.GetKey(s.getBatchRow(row)) }
