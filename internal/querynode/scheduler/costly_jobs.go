@@ -42,7 +42,7 @@ func (c *Core) admitIfCostly() bool {
 	job, now := c.job, time.Now()
 	job.scheduler.mutex.Lock()
 	defer job.scheduler.mutex.Unlock()
-	if !job.isCostly && job.runTime+now.Sub(c.changeTime) >= CostlyRunTime {
+	if !job.isCostly && job.runTime-job.delay+now.Sub(c.changeTime)-c.delay >= CostlyRunTime {
 		job.isCostly, job.isRefused = true, job.mayDiscardWorkLocked() && job.hasCostlyBacklogLocked(now)
 	}
 	return !job.isRefused

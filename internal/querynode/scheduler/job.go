@@ -3,6 +3,7 @@ package scheduler
 import (
 	"container/list"
 	"context"
+	"runtime"
 	"time"
 )
 
@@ -21,6 +22,8 @@ type Job struct {
 	sequence  uint64
 	// The scheduler's mutex guards the remaining fields. runTime and waitTime are described at Usage.
 	runTime, waitTime time.Duration
+	// delay is the part of runTime for which the thread is known to have been without a core of the machine.
+	delay time.Duration
 	// The job holds coreCount cores, and last released one at releaseTime.
 	coreCount   int
 	releaseTime time.Time
@@ -47,6 +50,9 @@ type Core struct {
 	waitCount  int
 	// hasThread is set in the Core that work receives on a thread of the scheduler.
 	hasThread bool
+	// startCPUTime and startFaultCount are the thread's at the start of the time slice, or 0. delay is that of Job, for the time slice.
+	startCPUTime, delay time.Duration
+	startFaultCount     int64
 
 	// The scheduler's mutex guards the changes of the remaining fields.
 	queue *queue
@@ -117,6 +123,9 @@ func (j *Job) runOrRepeat(work func(*Core)) error {
 	core := &Core{job: j, outcome: make(chan error, 1)}
 	if core.takeIdleCore() {
 		defer core.Release()
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		core.startMeasurement()
 		work(core)
 		return nil
 	}
@@ -133,13 +142,11 @@ func (c *Core) takeIdleCore() bool {
 	s := c.job.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.inlineJobCount >= s.coreCount/inlineCoreDivisor || s.busyCoreCount >= s.coreCount {
+	if c.queue = c.job.getQueueLocked(); s.inlineJobCount >= s.coreCount/inlineCoreDivisor || s.busyCoreCount >= s.coreCount || !c.isWithinLongCoreLimitLocked() {
 		return false
 	}
-	s.busyCoreCount++
-	s.inlineJobCount++
-	c.job.coreCount++
-	c.queue, c.isGranted, c.isInline, c.changeTime = c.job.getQueueLocked(), true, true, time.Now()
+	s.inlineJobCount, c.isInline = s.inlineJobCount+1, true
+	c.grantLocked(time.Now())
 	return true
 }
 
@@ -179,7 +186,7 @@ func (c *Core) cancelRequest() (wasWaiting bool) {
 // Yield lets other jobs run once the time slice has ended. If the job's context ends
 // meanwhile, it returns without a core. It is cheap enough to call for each row that a filter evaluates.
 func (c *Core) Yield() {
-	if c.yieldCount++; c.yieldCount%yieldCheckInterval == 0 && c.isGranted && time.Since(c.changeTime) >= c.job.scheduler.timeSlice {
+	if c.yieldCount++; c.yieldCount%yieldCheckInterval == 0 && c.isGranted && c.hasUsedTimeSlice() {
 		c.endTimeSlice()
 	}
 }
@@ -192,13 +199,16 @@ func (c *Core) endTimeSlice() {
 	if c.OnSliceEnd != nil {
 		c.OnSliceEnd()
 	}
+	if c.startCPUTime > 0 && !c.job.isAborted && !c.job.isRefused {
+		c.recordSliceDelay()
+	}
 	switch {
 	// Aborted work keeps its core, so that it frees its thread at once.
 	case c.job.isAborted || c.job.isRefused:
 	case c.hasThread && !c.job.isLong && !c.admitLongJob(), c.Abort != nil && !c.admitIfCostly():
 		c.Abort()
 	default:
-		_ = c.waitForOutcome(c.job.ctx) // The caller checks that context.
+		c.renewCore()
 	}
 }
 
@@ -229,7 +239,12 @@ func (c *Core) RunBlocking(call func()) {
 	s.releaseAndDispatchLocked(c)
 	s.mutex.Unlock()
 	call()
+	c.renewCore()
+}
+
+func (c *Core) renewCore() {
 	_ = c.waitForOutcome(c.job.ctx) // The caller checks that context.
+	c.startMeasurement()
 }
 
 // Release returns the result of AcquireCore.

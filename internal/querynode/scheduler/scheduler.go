@@ -3,7 +3,7 @@
 // It is a multilevel feedback queue for each Class. A job descends one level whenever its run time has grown by
 // levelGrowth, the jobs of one queue run in the order of their arrival, and the queues share the cores by weighted
 // fair queueing. Preemption is cooperative: see Core.Yield. journal/search-preemption.md has the alternatives.
-// costly_jobs.go refuses the costly jobs for which the cores do not suffice.
+// costly_jobs.go refuses the costly jobs for which the cores do not suffice, and contention.go accounts for the other users of the cores.
 package scheduler
 
 import (
@@ -50,11 +50,16 @@ type Class struct {
 type Scheduler struct {
 	coreCount int
 	timeSlice time.Duration
+	// readThreadUsage is processors.ReadThreadUsage, except in tests.
+	readThreadUsage func() (cpuTime time.Duration, majorFaultCount int64)
 
 	mutex          sync.Mutex
 	busyCoreCount  int
 	inlineJobCount int
-	jobCount       uint64
+	// longCoreCount cores are granted to calls of Job.Run after the first level. No further one is once that has reached longCoreLimit.
+	longCoreCount int
+	longCoreLimit float64
+	jobCount      uint64
 	// classes has an entry for each class with an unfinished job.
 	classes map[Class]*classState
 	// runTimes sums those of the jobs that are not in the background, by collection ID.
@@ -91,7 +96,7 @@ type queue struct {
 func New(coreCount int) *Scheduler {
 	return &Scheduler{
 		coreCount: coreCount, timeSlice: min(time.Duration(max(coreCount-1, 1))*minTimeSlice, maxTimeSlice),
-		classes: map[Class]*classState{}, runTimes: map[uint64]int64{},
+		classes: map[Class]*classState{}, runTimes: map[uint64]int64{}, readThreadUsage: processors.ReadThreadUsage, longCoreLimit: float64(coreCount),
 	}
 }
 
@@ -119,7 +124,7 @@ func (s *Scheduler) Close() {
 // getQueueLocked returns the queue of the job's level.
 func (j *Job) getQueueLocked() *queue {
 	level := 0
-	for limit := firstLevelRunTime; j.runTime >= limit; limit *= levelGrowth {
+	for limit := firstLevelRunTime; j.runTime-j.delay >= limit; limit *= levelGrowth {
 		level++
 	}
 	if j.isCostly {
@@ -175,7 +180,7 @@ func (s *Scheduler) findNextRequestLocked() (next *Core) {
 		}
 		// A request that lacks a thread must not block those that would free one.
 		for element := q.requests.Front(); element != nil; element = element.Next() {
-			if request := element.Value.(*Core); request.work == nil || request.job.canTakeThreadLocked() {
+			if request := element.Value.(*Core); request.isWithinLongCoreLimitLocked() && (request.work == nil || request.job.canTakeThreadLocked()) {
 				next = request
 				break
 			}
@@ -207,10 +212,8 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 			request.outcome <- context.DeadlineExceeded
 			continue
 		}
-		s.busyCoreCount++
-		job.coreCount++
 		s.virtualTime = max(s.virtualTime, request.queue.virtualTime)
-		if request.isGranted, request.changeTime = true, now; request.work == nil {
+		if request.grantLocked(now); request.work == nil {
 			request.outcome <- nil
 		} else {
 			if job.state.threadCount++; job.isAborted {
@@ -242,7 +245,10 @@ func (s *Scheduler) releaseLocked(core *Core, now time.Time) {
 		}
 		core.queue.virtualTime += elapsed * core.queue.cost
 		core.isGranted, core.job.coreCount, core.job.releaseTime = false, core.job.coreCount-1, now
-		s.busyCoreCount--
+		core.job.delay, core.delay = core.job.delay+core.delay, 0
+		if s.busyCoreCount--; core.isLimited() {
+			s.longCoreCount--
+		}
 	}
 }
 
@@ -267,6 +273,7 @@ func (s *Scheduler) runThread(thread chan *Core) {
 	processors.LowerThreadPriority()
 	for request := range thread {
 		core := &Core{job: request.job, outcome: make(chan error, 1), hasThread: true, queue: request.queue, isGranted: true, changeTime: request.changeTime}
+		core.startMeasurement()
 		request.work(core)
 		s.mutex.Lock()
 		now, state := time.Now(), core.job.state

@@ -29,10 +29,12 @@ type simulation struct {
 func runSimulation(t *testing.T, coreCount int, test func(*simulation)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &simulation{Scheduler: New(coreCount), t: t, step: workStep}
+		s.readThreadUsage = func() (time.Duration, int64) { return 0, 0 }
 		test(s)
 		s.jobs.Wait()
 		s.Close()
 		require.Zero(t, s.busyCoreCount)
+		require.Zero(t, s.longCoreCount)
 		require.Empty(t, s.classes)
 		require.Empty(t, s.waitingQueues)
 	})
