@@ -13,6 +13,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
@@ -133,7 +134,7 @@ func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendCl
 		if err := s.queued.Wait(ctx); err != nil {
 			return err
 		}
-		time.Sleep(time.Until(getNextFrameTime(previousFrameTime, s.peer.client.runningCallCount.Load(), s.hasConcurrentWrites())))
+		time.Sleep(time.Until(getNextFrameTime(previousFrameTime, s.peer.client.runningCallCount.Load(), s.hasConcurrentWrites(), processors.IsMachineBusy)))
 		for hasMore := true; hasMore; clear(batch) {
 			var firstWriteID uint64
 			if batch, firstWriteID, hasMore = s.takeBatch(batch[:0]); len(batch) == 0 {

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 )
 
 // deliverySlice is the least work for which another goroutine is woken, which costs about 100 µs (journal/peak-cpu.md).
-const deliverySlice = 600 * time.Microsecond
+// A busy machine has no idle core for it, so the slice is then busySliceFactor times as long.
+const deliverySlice, busySliceFactor = 600 * time.Microsecond, 4
 
 // deliverRecords returns once every record of response is delivered. subscriptions[i] is nil, or receives record i.
 // When the records so far show that the rest will take long, it divides those among goroutines by shard.
@@ -26,11 +28,14 @@ func deliverRecords(response *logpb.SubscribeResponse, subscriptions []*Subscrip
 			}
 		}
 	}
-	start := time.Now()
+	start, slice := time.Now(), deliverySlice
+	if maxWorkerCount > 1 && len(subscriptions) > 1 && processors.IsMachineBusy() {
+		slice *= busySliceFactor
+	}
 	for next := range subscriptions {
 		if elapsed := time.Since(start); elapsed >= deliverySlice/2 && next > 0 {
 			remainingTime := elapsed * time.Duration(len(subscriptions)-next) / time.Duration(next)
-			if workerCount := min(int(remainingTime/deliverySlice), maxWorkerCount); workerCount > 1 {
+			if workerCount := min(int(remainingTime/slice), maxWorkerCount); workerCount > 1 {
 				deliverConcurrently(response.SubscriptionIds, next, workerCount, deliver)
 				return
 			}

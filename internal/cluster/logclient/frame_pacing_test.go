@@ -13,10 +13,13 @@ import (
 func TestFrameIntervalGrowsWithConcurrency(t *testing.T) {
 	commonTick := frameEpoch.Add(time.Minute)
 	previousTime := commonTick.Add(100 * time.Microsecond)
-	require.Equal(t, previousTime, getNextFrameTime(previousTime, 1, false))
-	require.Equal(t, commonTick.Add(frameInterval), getNextFrameTime(previousTime, minBusyCallCount-1, true))
+	isBusy, isIdle := func() bool { return true }, func() bool { return false }
+	require.Equal(t, previousTime, getNextFrameTime(previousTime, 1, false, isBusy))
+	require.Equal(t, commonTick.Add(frameInterval), getNextFrameTime(previousTime, minBusyCallCount-1, true, isBusy))
+	require.Equal(t, commonTick.Add(busyFrameInterval), getNextFrameTime(previousTime, minSaturatedCallCount, true, isIdle))
+	require.Equal(t, commonTick.Add(saturatedFrameInterval), getNextFrameTime(previousTime, minSaturatedCallCount, true, isBusy))
 	for _, hasWritesInFlight := range []bool{false, true} {
-		require.Equal(t, commonTick.Add(busyFrameInterval), getNextFrameTime(previousTime, minBusyCallCount, hasWritesInFlight))
+		require.Equal(t, commonTick.Add(busyFrameInterval), getNextFrameTime(previousTime, minBusyCallCount, hasWritesInFlight, isBusy))
 	}
 }
 
