@@ -265,25 +265,29 @@ func (r *relocation) moveRows(rows []postings.ListedRow) (moved, postponed []pos
 }
 
 // finishRelocation continues to move the rows that changeExtensions has left, for about checkInterval or until ctx ends. It reports whether it can go on at once.
+// Until it has finished, a filtered search tests every row of the new lists, so it must not depend on the idle cores which those searches take.
 func (g *codebookLists) finishRelocation(ctx context.Context) (hasWork bool) {
-	r, workers := g.settling, g.collection.getBuildWorkers(nil)
+	r, workers := g.settling, g.collection.getLargeExtensionWorkers()
 	if r == nil {
 		return false
 	}
-	for deadline := time.Now().Add(checkInterval); time.Now().Before(deadline) && ctx.Err() == nil; {
-		wasRetry := r.hasVisitedLists()
-		if r.movedRows = append(r.movedRows, r.runStep(ctx, workers)...); ctx.Err() != nil || r.target.lists.RemoveRows(ctx, r.movedRows, getRoutineWorkers()) != nil {
-			return false
-		}
-		if r.movedRows = nil; r.isComplete() && r.target.lists.FinishSettling(ctx, getRoutineWorkers()) == nil {
-			r.target.recentRows.Clear()
-			r.target.recentRowCount.Store(0)
-			g.settling = nil
-			g.collection.logger.Info("every row is in the list that the extensions give it")
-			return false
-		} else if wasRetry {
-			return false
-		}
+	wasRetry := false
+	for deadline := time.Now().Add(checkInterval); !wasRetry && !r.isComplete() && time.Now().Before(deadline) && ctx.Err() == nil; {
+		wasRetry = r.hasVisitedLists()
+		r.movedRows = append(r.movedRows, r.runStep(ctx, workers)...)
 	}
-	return true
+	// A removal waits for the slowest running search, so the steps share one.
+	if ctx.Err() != nil || r.target.lists.RemoveRows(ctx, r.movedRows, getRoutineWorkers()) != nil {
+		return false
+	}
+	if r.movedRows = nil; !r.isComplete() {
+		return !wasRetry
+	}
+	if r.target.lists.FinishSettling(ctx, getRoutineWorkers()) == nil {
+		r.target.recentRows.Clear()
+		r.target.recentRowCount.Store(0)
+		g.settling = nil
+		g.collection.logger.Info("every row is in the list that the extensions give it")
+	}
+	return false
 }
