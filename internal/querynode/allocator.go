@@ -10,7 +10,8 @@ import (
 
 const (
 	minMappedChunkSize = 64 << 10
-	maxReserveBytes    = 64 << 20
+	// Half of the reserve is the free list, which on a large node absorbs a second of uneven handoffs.
+	smallReserveBytes, maxReserveBytes = 64 << 20, 256 << 20
 )
 
 // chunkAllocator implements replica.Allocator. Large buffers are anonymous mappings: on the Go heap,

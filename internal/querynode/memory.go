@@ -71,7 +71,7 @@ func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
 	b.retainedLimit = min(b.spillThreshold, memoryLimit/4-b.spillThreshold)
 	// The reserve covers the allocator's free list, and the heap's overshoot while a collection runs.
-	reserve := min(memoryLimit/8, maxReserveBytes)
+	reserve := min(memoryLimit/8, max(smallReserveBytes, memoryLimit/64), maxReserveBytes)
 	b.heapLimit, b.allocator.maxFreeBytes = memoryLimit-b.growingLimit-b.retainedLimit-reserve, int(reserve/2)
 	b.garbageBytes = memoryLimit / 32
 	b.unreservedBytes = b.heapLimit - baseHeapBytes - b.garbageBytes - b.termLimit - b.segmentLimit - b.responseLimit
