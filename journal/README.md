@@ -207,6 +207,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [measurement-history](measurement-history.md) | The single runs behind the manual's figures | Current |
 | [marketplace-time](marketplace-time.md) | Where the time goes in the main job, beside the hardware's limit | Current |
 | [marketplace-saturation](marketplace-saturation.md) | A mutex convoy and frequent garbage collections under the whole load | Current |
+| [marketplace-tail](marketplace-tail.md) | The stalls of the whole load, and larger batches on a busy machine | Current |
 | [fresh-machine-tail](fresh-machine-tail.md) | The cause of a fresh machine's acknowledgement p99, and uploads that yield sooner | Current |
 | [write-path-cpu](write-path-cpu.md) | Side sockets, transcoded attributes, and the designs that were not built | Current |
 | [cost-of-the-loss-fixes](cost-of-the-loss-fixes.md) | The main job before and after the fixes of losses and wrong answers | Current |
