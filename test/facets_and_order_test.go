@@ -89,6 +89,22 @@ func TestFacetsAreExactAcrossNodes(t *testing.T) {
 	}
 }
 
+func TestFacetThatCannotBeDeterminedIsRefused(t *testing.T) {
+	c := startPhotoCluster(t, nil).Client
+	insertNumberedPhotos(t, c, 3000, func(index int) map[string]any { return map[string]any{"caption": fmt.Sprintf("%01000d", index)} })
+	query := client.CountQuery{Facets: []string{"caption"}, FacetLimit: 1}
+	result, err := c.CountByQuery(t.Context(), "photos", query)
+	require.NoError(t, err)
+	require.Equal(t, []client.FacetValue{{Value: strings.Repeat("0", 1000), RowCount: 1}}, result.Facets[0].Values)
+	// The facets share the size of the second round.
+	for index := range 15 {
+		query.Facets = append(query.Facets, fmt.Sprint("absent", index))
+	}
+	_, err = c.CountByQuery(t.Context(), "photos", query)
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
+	require.ErrorContains(t, err, "too many have similar counts")
+}
+
 func TestFacetsAndOrderKeepEveryType(t *testing.T) {
 	cluster := startPhotoCluster(t, nil)
 	ascending := []any{

@@ -11,6 +11,8 @@ type LivenessTester struct {
 	// part is nil, or is the last part that starts at or before each position below partEnd.
 	part    *part
 	partEnd uint64
+	// part stores every position in [storedStart, storedEnd).
+	storedStart, storedEnd uint64
 }
 
 // NewLivenessTester returns a tester of v, which must not move.
@@ -23,8 +25,11 @@ func (t *LivenessTester) IsLive(position uint64) bool {
 	}
 	if position >= t.partEnd {
 		t.part, t.partEnd = t.view.layout.findPartRange(position)
+		t.storedStart, t.storedEnd = t.part.getGaplessRange()
 	}
-	if t.part != nil {
+	if t.storedStart <= position && position < t.storedEnd {
+		return true
+	} else if t.part != nil {
 		if _, isStored := t.part.fields.findRow(position); isStored {
 			return true
 		}
@@ -32,6 +37,16 @@ func (t *LivenessTester) IsLive(position uint64) bool {
 	// This verifies that the row is absent.
 	_, isStored := t.view.FindStoredRow(position)
 	return isStored
+}
+
+// getGaplessRange returns the positions of a sealed batch that has a row at each of them, and otherwise none. p may be nil.
+func (p *part) getGaplessRange() (start, end uint64) {
+	if p != nil {
+		if rows, isSealed := p.fields.(*sealedRows); isSealed && rows.droppedCount == 0 && len(rows.omissions) == 0 {
+			return rows.firstPosition, rows.firstPosition + uint64(rows.batch.RowCount())
+		}
+	}
+	return 0, 0
 }
 
 // findPartRange is findPart, with the first position of the next part.

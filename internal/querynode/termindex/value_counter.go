@@ -96,14 +96,15 @@ func findRouteIn(routes *routeTable, row RowID) *route {
 func (c *ValueCounter) countRouteRows(r *route, rows []RowID, firstIndex int, skippedIndexes []int) []int {
 	s := &c.values[r.segmentIndex]
 	ordinals := s.readOrdinals(r, rows)
+	counts, containerOrdinal := s.counts, s.containerOrdinal
 	for index, ordinal := range ordinals {
 		switch {
-		case ordinal == 0 || ordinal == s.containerOrdinal:
+		case ordinal == 0 || ordinal == containerOrdinal:
 			if ordinal == 0 || !c.addList(rows[index]) {
 				skippedIndexes = append(skippedIndexes, firstIndex+index)
 			}
-		case s.counts != nil:
-			s.counts[ordinal]++
+		case counts != nil:
+			counts[ordinal]++
 		default:
 			s.ordinals = append(s.ordinals, ordinal)
 		}
