@@ -38,7 +38,7 @@ The latencies are within their noise of 2.4 ms. A machine is busy while under a 
 | Change | Result |
 |---|---|
 | The generator caches the rows of shoots, rounds and classifies with AVX2, and formats keywords without a table | `BenchmarkMarketplaceRow`: 6.7, 7.4 and 6.0 µs for 17.1, 12.7 and 13.3. With the pools, 3.35 cores for 4.55. Every row keeps its bits |
-| Searchers above 6 MiB are reused until the next collections | 520-560 MB/s allocated by both query nodes, for 820. The runs differed in other ways |
+| Searchers above 6 MiB are reused | In a `sync.Pool`, both query nodes still allocated 520-560 MB/s, for 820. A stack now keeps each until it has been unused for 2 s |
 | Row lookups follow one pointer of 32 rows at a time | No gain that the profiles of different hosts resolve |
 | A large node keeps up to 128 MiB of freed chunks | Copies into new chunks took 0.1-0.25 cores, mostly for page faults |
 

@@ -49,6 +49,3 @@ func (p *Pool[T]) Put(buffer *T) {
 	}
 	p.idle = append(p.idle, buffer)
 }
-
-// PutUntilCollected is Put for a buffer that is too large to keep while the pool is unused.
-func (p *Pool[T]) PutUntilCollected(buffer *T) { p.surplus.Put(buffer) }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -41,14 +43,27 @@ func TestSmallUsesNeverReceiveLargeBuffers(t *testing.T) {
 	}
 }
 
-func TestLargeBufferIsReusedUntilItIsCollected(t *testing.T) {
-	var pool Pool[bool]
-	// A sync.Pool drops some buffers under the race detector.
-	for pool.PutUntilCollected(new(true)); !*pool.Get(); {
-		pool.PutUntilCollected(new(true))
-	}
-	pool.PutUntilCollected(new(true))
-	runtime.GC()
-	runtime.GC()
-	require.False(t, *pool.Get())
+func TestOnlyUnusedLargeAndSurplusBuffersExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		createdCount := 0
+		pool := ExpiringPool[bool]{New: func() *bool { createdCount++; return new(bool) }, IsLarge: func(isLarge *bool) bool { return *isLarge }}
+		useBuffers := func(count int, isLarge bool) {
+			for range count {
+				buffer := pool.Get()
+				*buffer = isLarge
+				defer pool.Put(buffer)
+			}
+		}
+		for range 10 {
+			useBuffers(50, true)
+			time.Sleep(expiryInterval * 9 / 10)
+		}
+		require.Equal(t, 50, createdCount)
+		time.Sleep(3 * expiryInterval)
+		useBuffers(50, false)
+		require.Equal(t, 100, createdCount)
+		time.Sleep(3 * expiryInterval)
+		useBuffers(maxIdleBufferCount+1, false)
+		require.Equal(t, 101, createdCount)
+	})
 }

@@ -26,7 +26,7 @@ type layerSet struct {
 	recentRowCount atomic.Int64
 	// encoders holds *rowEncoder.
 	encoders  sync.Pool
-	searchers bufferpool.Pool[searcher]
+	searchers bufferpool.ExpiringPool[searcher]
 	termCodes *termCodeCache
 }
 
@@ -41,6 +41,7 @@ type slotRow struct {
 func (g *codebookLists) newLayerSet(loaded loadedCodebook, lists *postings.Lists) *layerSet {
 	l := &layerSet{codebookLists: g, extensionIDs: loaded.extensionIDs, codebook: loaded.codebook, lists: lists, termCodes: newTermCodeCache()}
 	l.encoders.New = func() any { return newRowEncoder(l.codebook) }
+	l.searchers.IsLarge = (*searcher).isLarge
 	l.searchers.New = func() *searcher {
 		s := &searcher{slots: make([]postings.Slot, g.collection.schema.GetShardCount())}
 		s.Searcher = lists.NewSearcher(func(query []float32, vectors [][]byte, distances []float32) {

@@ -70,14 +70,12 @@ func (s *searcher) guardReads(views postings.Views, search func() error) error {
 	})
 }
 
-// returnSearcher keeps buffers for the next search. Those that a deep search has made large last only while they are in frequent use.
+func (s *searcher) isLarge() bool { return s.GetByteCount() > maxIdleSearcherSize }
+
+// returnSearcher keeps buffers for the next search.
 func (l *layerSet) returnSearcher(buffers *searcher) {
-	switch {
-	case buffers.isInterrupted:
-	case buffers.GetByteCount() <= maxIdleSearcherSize:
+	if !buffers.isInterrupted {
 		l.searchers.Put(buffers)
-	default:
-		l.searchers.PutUntilCollected(buffers)
 	}
 }
 

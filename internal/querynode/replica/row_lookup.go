@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"runtime"
-	"slices"
-)
+import "runtime"
 
 // RowLookup names a row that FindLiveRow will be asked for.
 type RowLookup struct {
@@ -17,7 +14,9 @@ type RowLookup struct {
 //
 //go:noinline
 func PrefetchLookups(lookups []RowLookup) (sum byte) {
-	for group := range slices.Chunk(lookups, PrefetchRowCount) {
+	// With slices.Chunk, lookups would escape to the heap.
+	for start := 0; start < len(lookups); start += PrefetchRowCount {
+		group := lookups[start:min(start+PrefetchRowCount, len(lookups))]
 		sum += prefetchSupersededBits(group) + prefetchPositions(group)
 	}
 	return sum
