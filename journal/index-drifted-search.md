@@ -9,23 +9,23 @@ on the generator, the tenth is at a distance of 0.15-0.22, and the nearest older
 ## Design
 
 An entry has the norm of its tail. In units of the codebook's usual limit, that of 20,000 older rows was at most 1.18, and that of 99.9% of the topic's rows above 1.2. A list marks each block with an entry above 1.2 in one word.
-A query above 1.2 first rescores the best 32 rows of the unmarked blocks in its first 24 lists. It then scans the marked blocks of all lists, and returns their hits if those are far nearer. Otherwise it starts again as a usual search.
+A remote query above 1.2 scans as usual, until its next step would exceed the marked blocks. If it has a hit that is 22% nearer than its own centroid, it then rescores the best 32 rows of the unmarked blocks in its first 24 lists. It scans the marked blocks of all lists, and returns their hits if those are far nearer. Otherwise it starts again as a usual search.
 
-Such a search has no extent, so other mirror sets decide by themselves. The attempt is omitted if over a fifth of the entries are in marked blocks, with `max_distance`, and without a projection.
+Such a search has no extent, so other mirror sets decide by themselves. The attempt is omitted with `max_distance`, and without a projection.
 
 ## Results
 
-These are held-out queries for a top 10 in process, among 500,000 generated rows in shoots, with 135,000 entries. A quarter of the later rows are of the topic. Cells have single runs of 300 queries, or 1,500 in the last row, before and after.
+These are held-out queries for a top 10 in process, among 500,000 generated rows in shoots, with 135,000 entries. A quarter of the later rows are of the topic. Cells have single runs before, with 300 to 1,500 queries, and after, with 1,200. The machine's load varied too much for times.
 
-| Rows of the topic | Entries | Refined rows | µs | Recall |
-|---|---|---|---|---|
-| 50 | 143,600; 140,600 | 35,000; 33,100 | 4,930; 5,546 | 0.996; 0.996 |
-| 250 | 100,500; 31,800 | 15,300; 3,800 | 2,433; 769 | 0.999; 0.999 |
-| 1,000 | 59,800; 7,800 | 1,600; 900 | 588; 263 | 0.995; 0.998 |
-| 4,000 | 51,700; 10,400 | 2,900; 2,200 | 1,144; 589 | 0.989; 0.985 |
-| 16,000 | 51,200; 24,200 | 8,700; 8,700 | 1,903; 1,171 | 0.981; 0.985 |
+| Rows of the topic | Entries | Refined rows | Recall |
+|---|---|---|---|
+| 250 | 100,500; 33,700 | 15,300; 4,200 | 0.999; 0.999 |
+| 1,000 | 59,800; 8,400 | 1,600; 1,000 | 0.995; 0.998 |
+| 4,000 | 51,700; 11,400 | 2,900; 2,700 | 0.989; 0.998 |
+| 16,000 | 51,200; 27,000 | 8,700; 8,800 | 0.981; 0.992 |
 
-The entries before grow with the collection, and those after only with the topic and the size of 36 lists. **The gain at 10 million rows was not measured.** A query that precedes the rows of its topic costs as much as before.
+With the first version, which tried at once, the last three rows took 263, 589 and 1,171 µs instead of 588, 1,144 and 1,903, and a topic of 50 rows gained nothing.
+The entries before grow with the collection, and those after only with the topic and the size of a list. **The gain at 10 million rows was not measured.** A query that precedes the rows of its topic costs as much as before.
 A topic whose tails overlap with those of the older rows gains nothing.
 
 ## Wrong guesses
@@ -35,5 +35,6 @@ A topic whose tails overlap with those of the older rows gains nothing.
 | Mark a tail of twice the usual limit | Under 1% of the topic was marked |
 | Leave the second entries of groups unmarked, since the scan needs only the first | They then counted as older rows near the query, and most attempts were rejected. Two changes of the evidence, from the scan's estimates to refined ones and then to exact distances, were made before this was found, and the earlier forms were not tried again |
 | A margin of one lead instead of two | It also answers most queries at 250 rows, with 5,800 entries. The wider margin was kept, for data with heavier tails than the generator's |
-| Find only ten matches | 1.1% of the searches were below 0.5, against 0.3% before and 0.4% with 64. A lower limit for the marks did not help |
+| Find only ten matches | 1.1% of the searches were below 0.5, against 0.3% before and 0.4% with 64. It now finds 128. A lower limit for the marks did not help |
+| Try at once, if at most a fifth of the entries are marked | Real embeddings have 4-12% of their blocks marked. CLIP text queries all tried in vain, and scanned 59,200 entries instead of 45,100. They now scan 45,100 again |
 | Mark all entries after a list's first drifted one | Rejected on paper: one stray row would mark the rest of its list |

@@ -2,6 +2,8 @@ package postings
 
 import (
 	"context"
+	"errors"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -11,7 +13,7 @@ import (
 // A row is drifted if it lies mostly outside the codebook's projection, as the rows of a new topic do until the codebook is extended. The order of
 // the lists says little about such rows, so a query of that topic would scan a third of all entries, although only the drifted ones can be near it.
 //
-// Each list therefore marks its blocks with drifted entries, and a drifted query first tries to scan only those, in all lists.
+// Each list therefore marks its blocks with drifted entries, and a drifted query with a long scan tries to scan only those, in all lists.
 // Invariant: that result stands only if its hits are far nearer than the best rows of the other blocks in the query's first lists.
 // Otherwise the search starts again, and scans all blocks (journal/index-drifted-search.md).
 
@@ -20,9 +22,9 @@ const (
 	// assumed to be nearer than the nearest of these by evidenceMargin times its lead over their median.
 	evidenceListCount, evidenceMatchCount, evidenceMargin = 24, 32, 2
 	// The scan overestimates rows whose tails are nearly parallel to the query's. Finding driftedMatchCount matches refines enough rows to show that.
-	driftedMatchCount = 64
-	// The attempt is made while the marked blocks hold at most maxDriftedShare of the entries.
-	maxDriftedShare = 0.2
+	driftedMatchCount = 128
+	// A row of the query's topic is nearer than the query's own centroid by minTopicLead of that distance. No image is for a text.
+	minTopicLead = 0.22
 )
 
 // blockSet has a bit for each block of a list. It repeats after 64 blocks, so it can include further ones.
@@ -73,23 +75,32 @@ func (s *Searcher) HasScannedOnlyDriftedBlocks() bool {
 	return s.finder.refiner.scanner.blockChoice == driftedBlocks
 }
 
-func (s *Searcher) shouldSearchDriftedBlocks(query *Query) bool {
-	scanner := &s.finder.refiner.scanner
-	if s.drifted.isRejected || query.isCalibrating || query.MaxDistance != nil || s.HasScannedOnlyDriftedBlocks() {
-		return false
+// errPrefersDriftedBlocks ends the scan of all blocks.
+var errPrefersDriftedBlocks = errors.New("the search should scan the drifted blocks")
+
+// checkDriftedBlocks returns errPrefersDriftedBlocks if those are likely to answer the query for less than a scan of probeCount lists.
+// Real embeddings have some long tails everywhere, so only a search that is costly anyway may try.
+func (s *Searcher) checkDriftedBlocks(ctx context.Context, probeCount int) error {
+	scanner, query := &s.finder.refiner.scanner, s.finder.query
+	driftedCount, own := int(scanner.lists.driftedBlockCount.Load())*ivf.BlockRowCount, scanner.query.GetProbes(1)[0]
+	if driftedCount == 0 || driftedCount*scanner.probeCount > scanner.scannedRowCount*probeCount || s.remoteness < 1 ||
+		s.drifted.isRejected || query.isCalibrating || query.MaxDistance != nil || !scanner.lists.codebook.IsDrifted(own.List, scanner.query.GetOwnEntry()) {
+		return nil
 	}
-	blockCount := scanner.lists.driftedBlockCount.Load()
-	return blockCount > 0 && float64(blockCount*ivf.BlockRowCount) <= maxDriftedShare*float64(scanner.lists.GetEntryCount()) &&
-		scanner.lists.codebook.IsDrifted(scanner.query.GetProbes(1)[0].List, scanner.query.GetOwnEntry()) && !s.hasOnlyOwnHits()
+	matches, err := s.finder.findMatches(ctx, minRescoringStep)
+	if err != nil {
+		return err
+	}
+	if s.rescoreRows(matches); len(s.hits) > 0 && float64(own.Distance-s.hits[0].Distance) > minTopicLead*math.Abs(float64(own.Distance)) {
+		return errPrefersDriftedBlocks
+	}
+	return nil
 }
 
 // searchDriftedBlocks follows startHits. Unless isAnswered, it leaves a search of all blocks.
 func (s *Searcher) searchDriftedBlocks(ctx context.Context, query *Query) (isAnswered bool, err error) {
-	if s.shouldSearchDriftedBlocks(query) {
-		err = s.scanDriftedBlocks(ctx, query)
-	}
-	if err != nil || !s.HasScannedOnlyDriftedBlocks() {
-		return false, err
+	if !s.HasScannedOnlyDriftedBlocks() {
+		return false, nil
 	}
 	if isAnswered, err = s.rescoreDriftedMatches(ctx, query); isAnswered || err != nil {
 		return isAnswered, err

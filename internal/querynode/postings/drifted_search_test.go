@@ -2,11 +2,13 @@ package postings_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -25,6 +27,15 @@ func TestSearchOfANewTopicScansOnlyItsBlocks(t *testing.T) {
 		require.Less(t, totals.scannedCount/queryCount, trainedRowCount/4, metric)
 		for _, nodeCount := range []int{1, 3} {
 			c.requireRecall(t, w, defaultTarget, nodeCount, fmt.Sprint("new topic, ", metric))
+		}
+
+		// A query far from all rows has a long tail too, and must not pay for an attempt.
+		remote := postings.Query{Vector: make([]float32, dimension), TopK: 10, TargetRecall: defaultTarget, MaxCandidateCount: trainedRowCount}
+		addNoise(remote.Vector, 1, 0, 1/math.Sqrt(dimension))
+		if metric == vector.Cosine {
+			result, err := c.searcher.Search(t.Context(), c.slots, &remote)
+			require.NoError(t, err)
+			require.Equal(t, c.searcher.GetExtent().ProbeCount, result.ProbeCount)
 		}
 
 		// The keys of the topic are key-60000 to key-60399.

@@ -121,7 +121,10 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 			}
 			growth = float64(requiredCount+1) / float64(matchCount+1)
 		}
-		if err := finder.scanLists(ctx, int(math.Ceil(float64(scanner.probeCount)*min(max(growth, minProbeGrowth), maxProbeGrowth)))); err != nil {
+		probeCount := int(math.Ceil(float64(scanner.probeCount) * min(max(growth, minProbeGrowth), maxProbeGrowth)))
+		if err := s.checkDriftedBlocks(ctx, probeCount); err != nil {
+			return err
+		} else if err := finder.scanLists(ctx, probeCount); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package postings
 
 import (
 	"context"
+	"errors"
 	"math"
 	"unsafe"
 
@@ -159,7 +160,12 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 		hitCount = min(hitCount, minJudgedHitCount)
 	}
 	for ; ; hitCount = min(4*hitCount, query.TopK) {
-		if err := s.widenProbes(ctx, hitCount); err != nil {
+		if err := s.widenProbes(ctx, hitCount); errors.Is(err, errPrefersDriftedBlocks) {
+			if err := s.scanDriftedBlocks(ctx, query); err != nil {
+				return Result{}, err
+			}
+			return s.Deepen(ctx, query)
+		} else if err != nil {
 			return Result{}, err
 		}
 		isExhausted, err := s.rescoreWithOutliers(ctx, func() float32 { return s.getHitBound(query.countPossibleHits(hitCount)) },
