@@ -41,6 +41,10 @@ other gateways only from the search's own response, so it tests again afterwards
 
 A node counts only live rows of the read shards for a word with up to 4,096 postings, and scales larger counts. Counting superseded rows, as Lucene does, would skew a small collection after a few overwrites.
 
+Two wrong guesses came to light in an independent test. Scaling assumed that superseded rows resemble live ones: after an update had removed a word from all but 5 of 40,000 rows, it still counted
+as the word of 20,000, and those 5 rows ranked below a word of 4,000. A sample of 1,024 postings now bounds the scaled count. The mean length is still scaled, because it changes a ranking far less.
+The sums also omitted the rows that a node's index lacked during a rebuild, and a gateway kept such sums until the next write. The node now analyzes those rows, as a search does.
+
 ## Against tantivy
 
 [`tools/text_peer`](../tools/text_peer/README.md) with tantivy 0.27, on sentences from Debian's dictionaries and manuals. Each cell has the overlap, and searches per CPU second as veclog / tantivy, the median of three alternating passes.

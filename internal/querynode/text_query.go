@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 	"github.com/gunnarsen-visual/veclog/internal/search/textquery"
@@ -88,6 +89,28 @@ func (t *textQuery) scoreRows(lookup *termLookup, rows []termindex.RowID, scores
 	return checkRanking(ranking)
 }
 
+// countUncoveredRows returns the statistics of the live rows that the text index lacks. A gateway keeps statistics until the next
+// write, so without those rows the scores would stay wrong after the index is complete.
+func (t *textQuery) countUncoveredRows(
+	ctx context.Context, core *scheduler.Core, views []*replica.View, uncovered []termindex.Range,
+) (statistics termindex.TextStatistics, rowCount int64, err error) {
+	statistics.MatchCounts = make([]uint64, len(t.Terms))
+	verifier, frequencies := newFieldVerifier(core, false), make([]uint8, len(t.Terms))
+	err = visitLiveRows(ctx, views, uncovered, func(row replica.StoredRow) error {
+		core.Yield()
+		if err := verifier.verifyFields(row); err != nil {
+			return err
+		}
+		rowCount++
+		statistics.WordCount += uint64(t.CountTerms(row.GetAttributes(), frequencies))
+		for index, frequency := range frequencies {
+			statistics.MatchCounts[index] += uint64(min(frequency, 1))
+		}
+		return nil
+	})
+	return statistics, rowCount, err
+}
+
 // checkRanking returns a status with which the gateway repeats the read, if the results of ranking may have been wrong.
 func checkRanking(ranking *termindex.Ranking) error {
 	if err := ranking.GetError(); err != nil {
@@ -129,12 +152,19 @@ func (n *queryNode) GetTextStatistics(ctx context.Context, request *querypb.Text
 		return nil, err
 	}
 	err = replica.GuardReads(read.iterateViews(), func() error {
-		statistics := ranking.ComputeStatistics(read.liveRowCount, func(row termindex.RowID) bool {
+		uncovered, uncoveredRowCount, err := text.countUncoveredRows(ctx, core, read.views, ranking.GetUncoveredRanges())
+		if err != nil {
+			return err
+		}
+		statistics := ranking.ComputeStatistics(read.liveRowCount-uncoveredRowCount, func(row termindex.RowID) bool {
 			core.Yield()
 			_, isLive := read.views[row.GetShardIndex()].FindLiveRow(row.GetPosition())
 			return isLive
 		})
-		response.WordCount, response.MatchCounts = statistics.WordCount, statistics.MatchCounts
+		response.WordCount, response.MatchCounts = statistics.WordCount+uncovered.WordCount, statistics.MatchCounts
+		for index, count := range uncovered.MatchCounts {
+			response.MatchCounts[index] += count
+		}
 		return checkRanking(ranking)
 	})
 	if err := read.checkResult(ctx, nil, err); err != nil {

@@ -155,24 +155,32 @@ func (s *textSearch) collectHits() {
 }
 
 // addUncoveredRows scores the rows that the text index lacks from their attributes.
-func (s *textSearch) addUncoveredRows(ctx context.Context, uncovered []termindex.Range) (err error) {
+func (s *textSearch) addUncoveredRows(ctx context.Context, uncovered []termindex.Range) error {
+	return visitLiveRows(ctx, s.lookup.views, uncovered, func(row replica.StoredRow) error {
+		if isMatch, err := s.verifier.matchRow(ctx, s.query.filter, row); !isMatch {
+			return err
+		}
+		if score := s.query.text.ScoreAttributes(row.GetAttributes()); score > 0 && score >= s.minScore {
+			s.hits = append(s.hits, replica.Hit{StoredRow: row, Distance: -score})
+			s.collectHits()
+		}
+		return nil
+	})
+}
+
+// visitLiveRows stops without an error if ctx ends. views is indexed by shard, and the caller guards their reads.
+func visitLiveRows(ctx context.Context, views []*replica.View, ranges []termindex.Range, visit func(replica.StoredRow) error) (err error) {
 	var rows []replica.StoredRow
-	for _, positions := range uncovered {
-		for _, run := range s.lookup.views[positions.ShardIndex].AppendRuns(nil, positions.Start, positions.End) {
+	for _, positions := range ranges {
+		for _, run := range views[positions.ShardIndex].AppendRuns(nil, positions.Start, positions.End) {
 			if rows, err = run.AppendLiveRows(rows[:0]); err != nil || ctx.Err() != nil {
 				return err
 			}
 			for _, row := range rows {
-				if isMatch, err := s.verifier.matchRow(ctx, s.query.filter, row); err != nil {
+				if err := visit(row); err != nil {
 					return err
-				} else if !isMatch {
-					continue
-				}
-				if score := s.query.text.ScoreAttributes(row.GetAttributes()); score > 0 && score >= s.minScore {
-					s.hits = append(s.hits, replica.Hit{StoredRow: row, Distance: -score})
 				}
 			}
-			s.collectHits()
 		}
 	}
 	return nil

@@ -63,13 +63,21 @@ func TestRowsThatTheTextIndexLacksHaveTheSameScores(t *testing.T) {
 		}
 		return hits, rowCounts
 	}
+	readStatistics := func() []uint64 {
+		response, err := f.node.GetTextStatistics(t.Context(), &querypb.TextStatisticsRequest{Selection: f.selectHeads(testTimeout), Text: text})
+		require.NoError(t, err)
+		return append(response.MatchCounts, response.RowCount, response.WordCount)
+	}
+	expectedStatistics := []uint64{480, 400, 600, 4788}
 	hits, rowCounts := readAll()
+	require.Equal(t, expectedStatistics, readStatistics())
 	require.Len(t, hits[3], 50)
 	require.Equal(t, []uint64{560, 514, 320, 293}, rowCounts)
 	finishBuild()
 	indexedHits, indexedRowCounts := readAll()
 	require.Equal(t, hits, indexedHits)
 	require.Equal(t, rowCounts, indexedRowCounts)
+	require.Equal(t, expectedStatistics, readStatistics())
 }
 
 func TestKeywordSearchWaitsForALargeBuildAndThenOrdersTiesByKey(t *testing.T) {

@@ -198,6 +198,29 @@ func TestStatisticsCountOnlyTheLiveRowsOfTheReadShards(t *testing.T) {
 	}))
 }
 
+func TestStatisticsOfAFrequentWordOmitItsSupersededRows(t *testing.T) {
+	const rowCount = 60_000
+	f := newFixture(t, 2, func(n *Node) { n.memtableRowCount = 7000 })
+	key := f.setTextIndex(testTextIndex)
+	f.writeCaptions(0, rowCount, func(int) string { return "draft photo" })
+	f.writeCaptions(6, rowCount/3-6, func(int) string { return "cat photo" })
+	f.writeCaptions(rowCount/3, 2*rowCount/3, func(index int) string { return []string{"dog photo", "dog photo", "bird photo"}[index%3] })
+	f.writeCaptions(rowCount/3, rowCount/3, func(int) string { return "cat photo" })
+	for _, shardCount := range []int{2, 1} {
+		r, liveRowCount := f.beginRead(func(shardIndex int) bool { return shardIndex < shardCount }), rowCount/2*shardCount
+		ranking := f.collection.StartRanking(textquery.New(key, []textquery.Term{{Word: "cat"}, {Word: "dog"}, {Word: "draft"}, {Word: "photo"}}, false, 1), r.applied)
+		counts := ranking.ComputeStatistics(int64(liveRowCount), func(id RowID) bool {
+			_, isLive := r.views[id.GetShardIndex()].FindLiveRow(id.GetPosition())
+			return isLive
+		}).MatchCounts
+		ranking.Release()
+		require.InEpsilon(t, liveRowCount*2/3, counts[0], 0.15)
+		require.InEpsilon(t, liveRowCount*2/9, counts[1], 0.15)
+		require.Less(t, counts[2], uint64(liveRowCount/100))
+		require.InEpsilon(t, liveRowCount, counts[3], 0.01)
+	}
+}
+
 func TestTextColumnFollowsTheCatalog(t *testing.T) {
 	f := newFixture(t, 1, useSmallFiles)
 	f.writeCaptions(0, 100, func(int) string { return "red bicycle" })

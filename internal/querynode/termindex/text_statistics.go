@@ -1,7 +1,14 @@
 package termindex
 
-// maxSummedRowCount bounds the rows whose liveness one sum of TextStatistics tests. A larger sum is scaled from the index's totals.
-const maxSummedRowCount = 4096
+import "math"
+
+const (
+	// maxSummedRowCount bounds the rows whose liveness one sum of TextStatistics tests. A larger sum is estimated.
+	maxSummedRowCount = 4096
+	// An estimate tests about sampleSize postings, from at most maxSampledBlockCount blocks of each source.
+	sampleSize, maxSampledBlockCount = 1024, 256
+	unlimitedCost                    = 1e20
+)
 
 // TextStatistics describes the live rows of some shards.
 type TextStatistics struct {
@@ -11,7 +18,8 @@ type TextStatistics struct {
 }
 
 // ComputeStatistics returns exact sums where few rows contribute, which is where a superseded row could change a ranking. The views
-// have liveRowCount rows, which isLive recognizes. The query must not require all terms, and FindNextRows must not have been called.
+// have liveRowCount rows outside the uncovered ranges, which isLive recognizes.
+// The query must not require all terms, and FindNextRows must not have been called.
 func (r *Ranking) ComputeStatistics(liveRowCount int64, isLive func(RowID) bool) TextStatistics {
 	var indexedRowCount, wordCount int64
 	for _, source := range r.sources {
@@ -25,7 +33,7 @@ func (r *Ranking) ComputeStatistics(liveRowCount int64, isLive func(RowID) bool)
 	liveShare := float64(liveRowCount) / float64(max(indexedRowCount, 1))
 	statistics := TextStatistics{WordCount: uint64(float64(wordCount) * liveShare)}
 	if indexedRowCount <= 4*maxSummedRowCount {
-		statistics.WordCount = r.sumLiveRows(isLive, r.listRowLengths)
+		statistics.WordCount = uint64(r.sumLiveRows(isLive, r.listRowLengths))
 	}
 	for termIndex := range r.query.Terms {
 		var count uint64
@@ -34,42 +42,52 @@ func (r *Ranking) ComputeStatistics(liveRowCount int64, isLive func(RowID) bool)
 				count += uint64(list.GetCount())
 			}
 		}
-		if count > maxSummedRowCount {
-			count = uint64(float64(count) * liveShare)
-		} else {
-			count = r.sumLiveRows(isLive, func(source *textSource) { r.listPostings(source.terms[termIndex].list, source) })
-		}
-		statistics.MatchCounts = append(statistics.MatchCounts, count)
+		statistics.MatchCounts = append(statistics.MatchCounts, r.countLivePostings(termIndex, count, liveShare, isLive))
 	}
 	return statistics
 }
 
-// sumLiveRows sums the lengths of the live rows that fillBatch puts in r.batch for each source.
-func (r *Ranking) sumLiveRows(isLive func(RowID) bool, fillBatch func(*textSource)) (sum uint64) {
+// countLivePostings is exact if postingCount, that of the term in all sources, is at most maxSummedRowCount.
+//
+// Otherwise it scales postingCount by liveShare, which changes least between two reads, as far as a sample of the postings permits.
+// liveShare alone would keep a word frequent after an update has removed it from nearly all rows.
+func (r *Ranking) countLivePostings(termIndex int, postingCount uint64, liveShare float64, isLive func(RowID) bool) uint64 {
+	total, sampledShare := float64(postingCount), 1.0
+	if postingCount > maxSummedRowCount {
+		sampledShare = sampleSize / total
+	}
+	liveCount := r.sumLiveRows(isLive, func(source *textSource) { r.samplePostings(source.terms[termIndex].list, source, sampledShare) })
+	if postingCount > maxSummedRowCount {
+		// This is two standard errors of the sample.
+		margin := 2 * math.Sqrt(liveCount*max(total-liveCount, 0)/sampleSize)
+		liveCount = min(max(total*liveShare, liveCount-margin, 0), liveCount+margin)
+	}
+	return uint64(math.Round(liveCount))
+}
+
+// sumLiveRows sums the scores of the live rows that fillBatch puts in r.batch for each source.
+func (r *Ranking) sumLiveRows(isLive func(RowID) bool, fillBatch func(*textSource)) (sum float64) {
 	r.scoredRows = r.scoredRows[:0]
 	r.guardReads(func() {
 		for sourceIndex := range r.sources {
-			source := &r.sources[sourceIndex]
-			fillBatch(source)
-			r.batch.scores = r.batch.scores[:0]
-			for _, length := range r.batch.lengths {
-				r.batch.scores = append(r.batch.scores, float32(length))
-			}
-			r.appendBatch(source, 0)
+			r.batch.rows, r.batch.scores = r.batch.rows[:0], r.batch.scores[:0]
+			fillBatch(&r.sources[sourceIndex])
+			r.appendBatch(&r.sources[sourceIndex], 0)
 		}
 	})
 	// isLive reads the files of rows, whose page faults guardReads does not accept.
 	for _, row := range r.scoredRows {
 		if isLive(row.ID) {
-			sum += uint64(row.Score)
+			sum += float64(row.Score)
 		}
 	}
 	return sum
 }
 
+// listRowLengths scores each row of source with its length.
 func (r *Ranking) listRowLengths(source *textSource) {
 	b := &r.batch
-	if b.rows = b.rows[:0]; source.segment != nil {
+	if source.segment != nil {
 		b.rows = source.segment.AppendIndexedRows(b.rows, 0, source.getRowCount())
 	} else {
 		for row := range source.getRowCount() {
@@ -79,16 +97,30 @@ func (r *Ranking) listRowLengths(source *textSource) {
 	if b.lengths = resizeKeeping(b.lengths, len(b.rows)); len(b.rows) > 0 {
 		source.readLengths(b.rows, b.lengths)
 	}
+	for _, length := range b.lengths {
+		b.scores = append(b.scores, float32(length))
+	}
 }
 
-// listPostings gives each row of list, which may be nil, the length 1.
-func (r *Ranking) listPostings(list wordList, source *textSource) {
-	const unlimitedCost = 1e20
-	b := &r.batch
-	if b.rows, b.lengths = b.rows[:0], b.lengths[:0]; list != nil {
-		b.rows, b.frequencies, _ = list.AppendPostings(b.rows, b.frequencies[:0], 0, source.getRowCount(), unlimitedCost, maxSummedRowCount+1)
+// samplePostings selects about share of the rows of list, which may be nil, and scores each with the postings that it represents.
+func (r *Ranking) samplePostings(list wordList, source *textSource, share float64) {
+	if list == nil {
+		return
 	}
-	for range b.rows {
-		b.lengths = append(b.lengths, 1)
+	b, rowCount, skippedRowCount := &r.batch, source.getRowCount(), uint64(0)
+	if share < 1 {
+		skippedRowCount = uint64(rowCount / maxSampledBlockCount)
 	}
+	b.frequencies = b.frequencies[:0]
+	for start := uint64(0); start < uint64(rowCount); {
+		var next uint32
+		b.rows, b.frequencies, next = list.AppendPostings(b.rows, b.frequencies, uint32(start), rowCount, unlimitedCost, len(b.rows)+1)
+		start = uint64(next) + skippedRowCount
+	}
+	count := min(int(math.Ceil(share*float64(list.GetCount()))), len(b.rows))
+	for index := range count {
+		b.rows[index] = b.rows[(2*index+1)*len(b.rows)/(2*count)]
+		b.scores = append(b.scores, float32(list.GetCount())/float32(count))
+	}
+	b.rows = b.rows[:count]
 }

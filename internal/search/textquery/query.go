@@ -67,7 +67,7 @@ type Query struct {
 	extractors   sync.Pool
 }
 
-// New reorders terms, whose words must be distinct.
+// New reorders terms, whose words must be distinct and at most limits.MaxTextWordCount.
 func New(column termquery.Column, terms []Term, requiresAllTerms bool, meanLength float32) *Query {
 	slices.SortFunc(terms, func(left, right Term) int {
 		return cmp.Or(cmp.Compare(right.Weight, left.Weight), strings.Compare(left.Word, right.Word))
@@ -108,26 +108,35 @@ func ScoreCost(weight, cost float32) float32 { return weight / (1 + saturation*c
 // ComputeMaxCost inverts ScoreCost. minScore must be positive.
 func ComputeMaxCost(weight, minScore float32) float32 { return (weight/minScore - 1) / saturation }
 
-// ScoreAttributes returns the score of a row without an index. It is 0 exactly if q does not match the row.
-func (q *Query) ScoreAttributes(encodedAttributes []byte) (score float32) {
+// CountTerms sets frequencies[i] to how often a row has Terms[i], and returns its length. Both have the limits of an index.
+func (q *Query) CountTerms(encodedAttributes []byte, frequencies []uint8) (length uint16) {
 	extractor, isPooled := q.extractors.Get().(*termquery.Extractor)
 	if !isPooled {
 		extractor = new(termquery.NewExtractor(q.Column))
 	}
 	defer q.extractors.Put(extractor)
 	words, ends := extractor.ExtractTerms(nil, encodedAttributes)
-	norm := q.ComputeNorm(uint16(min(len(ends)-1, termfile.MaxRowLength)))
-	for _, term := range q.Terms {
+	for termIndex, term := range q.Terms {
 		frequency := 0
 		for index := range len(ends) - 1 {
 			if string(words[ends[index]:ends[index+1]]) == term.Word {
 				frequency++
 			}
 		}
-		if frequency == 0 && q.RequiresAllTerms {
+		frequencies[termIndex] = uint8(min(frequency, termfile.MaxFrequency))
+	}
+	return uint16(min(len(ends)-1, termfile.MaxRowLength))
+}
+
+// ScoreAttributes returns the score of a row without an index. It is 0 exactly if q does not match the row.
+func (q *Query) ScoreAttributes(encodedAttributes []byte) (score float32) {
+	var frequencies [limits.MaxTextWordCount]uint8
+	norm := q.ComputeNorm(q.CountTerms(encodedAttributes, frequencies[:]))
+	for index, term := range q.Terms {
+		if frequencies[index] == 0 && q.RequiresAllTerms {
 			return 0
 		}
-		score += ScoreTerm(term.Weight, uint8(min(frequency, termfile.MaxFrequency)), norm)
+		score += ScoreTerm(term.Weight, frequencies[index], norm)
 	}
 	return score
 }
