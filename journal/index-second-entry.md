@@ -78,6 +78,18 @@ embeddings were not measured at that size.
 The choice belongs to the codebook. If each node chose, a plan's list count would mean different things on different nodes. The node that requests a training needs 1.25 times the memory of such lists and their successors.
 Any node that has less than that memory itself requests a codebook with one entry, while both sets still fit.
 
+### After a load without query nodes
+
+A flush node knows neither the rows nor the memory of a query node, so the codebooks that it requests have one entry and the usual lists. The calibration keeps the recall, but a large node paid up to 1.4 times the cost until the collection doubled.
+
+| Option | Verdict |
+|---|---|
+| The flush node chooses second entries for a large collection | Rejected. A node without the memory could not load its index files, and would scan exactly until another training |
+| The leading query node requests a training at its start | Rejected. Further nodes may still start, and all would build lists during their first searches |
+| **It does so after an hour, once** | Chosen. The codebook records that a flush node has requested it. No cluster has run this path |
+
+Small nodes lose nothing. With 1 million generated rows of 768 dimensions on eight mirror sets, one entry took 1,405 µs at a recall of 0.978, and two took 1,480 at 0.982, in single runs.
+
 ## More lists
 
 Three times the lists had once gained nothing. Planned searches no longer order lists, and second entries double their length.

@@ -26,6 +26,8 @@ type Inputs struct {
 	IsCodebookLost                 bool
 	// LacksSecondEntryMemory is set if the node has too little memory for a codebook with second entries.
 	LacksSecondEntryMemory bool
+	// PrefersLargerCodebook is set if the node would request second entries that the codebook lacks, or far more lists than usual.
+	PrefersLargerCodebook bool
 	// DriftedShare and IsMisfit are zero unless the lists of the current codebook serve.
 	DriftedShare float64
 	IsMisfit     bool
@@ -55,6 +57,9 @@ func FindReason(in Inputs) string {
 		return fmt.Sprintf("%.0f%% of the rows have drifted", 100*in.DriftedShare)
 	case in.IsMisfit:
 		return "the codebook no longer fits the live rows"
+	case in.PrefersLargerCodebook && codebook.IgnoresNodeSize:
+		// A query node's request clears IgnoresNodeSize, so this cannot alternate with the lack of memory on another node.
+		return "the codebook was trained without query nodes, and a larger one makes their searches cheaper"
 	}
 	return ""
 }

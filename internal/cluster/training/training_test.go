@@ -26,6 +26,9 @@ func TestTrainingReasons(t *testing.T) {
 		"small node": {Inputs{Index: trained, LiveRowCount: 1000, LacksSecondEntryMemory: true}, ""},
 		"memory": {Inputs{Index: &metapb.Index{Codebook: &metapb.Codebook{RowCount: 1000, HasSecondEntries: true}}, LiveRowCount: 1000, LacksSecondEntryMemory: true},
 			"a query node lacks the memory for two entries of each row"},
+		"large node": {Inputs{Index: trained, LiveRowCount: 1000, PrefersLargerCodebook: true}, ""},
+		"large node after a bulk load": {Inputs{Index: &metapb.Index{Codebook: &metapb.Codebook{RowCount: 1000, IgnoresNodeSize: true}}, LiveRowCount: 1000, PrefersLargerCodebook: true},
+			"the codebook was trained without query nodes, and a larger one makes their searches cheaper"},
 		"lost": {Inputs{Index: trained, LiveRowCount: 5, IsCodebookLost: true}, "the codebook is missing or corrupt"},
 	} {
 		test.inputs.TrainingRowCount = 100

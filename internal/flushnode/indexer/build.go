@@ -75,7 +75,7 @@ func (c *Collection) publishCodebook(ctx context.Context, index *metapb.Index) e
 		return err
 	}
 	reference.ListCount, reference.RowCount = uint32(trained.codebook.ListCount()), uint64(trained.liveRowCount)
-	reference.HasSecondEntries = index.TrainingRequest.HasSecondEntries
+	reference.HasSecondEntries, reference.IgnoresNodeSize = index.TrainingRequest.HasSecondEntries, index.TrainingRequest.IgnoresNodeSize
 	c.Counters.Trainings.Add(1)
 	c.Logger.Info("trained a codebook", "collection", c.schema.Name, "reason", index.TrainingRequest.Reason, "live_row_count", reference.RowCount,
 		"sample_row_count", trained.sampleRowCount, "list_count", reference.ListCount, "has_second_entries", reference.HasSecondEntries,

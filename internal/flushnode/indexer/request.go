@@ -47,6 +47,7 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, previousRowCou
 	if err := c.updateStage(ctx, current, func(index *metapb.Index) {
 		index.TrainingRequest = &metapb.TrainingRequest{
 			LiveRowCount: uint64(rowCount), Reason: reason, HasSecondEntries: index.Codebook.GetHasSecondEntries(), PreferredListCount: index.Codebook.GetListCount(),
+			IgnoresNodeSize: true,
 		}
 		index.Fit = cmp.Or(index.Fit, &metapb.CodebookFit{})
 		index.Fit.TrainingPosition = manifests[0].Checkpoint

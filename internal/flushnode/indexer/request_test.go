@@ -17,6 +17,7 @@ func TestIndexFollowsTheSealedRowsWithoutQueryNodes(t *testing.T) {
 	for _, rows := range [][2]int{{0, 1000}, {1000, 2000}} {
 		f.sealRows(0, false, generateRows(rows[0], rows[1], 0))
 		f.waitForIndex("the codebook is trained on all rows", func(index *metapb.Index) bool { return index.Codebook.GetRowCount() == uint64(rows[1]) })
+		require.True(t, f.waitForPromotion().IgnoresNodeSize)
 	}
 }
 

@@ -38,6 +38,7 @@ type codebookLists struct {
 	id         uint64
 	base       *ivf.Codebook
 	collection *Collection
+	createTime time.Time
 	layers     atomic.Pointer[layerSet]
 	// writtenLayers is layers alone, or the previous and the next one while the extensions change.
 	writtenLayers atomic.Pointer[[]*layerSet]
@@ -69,7 +70,7 @@ type codebookLists struct {
 }
 
 func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook) *codebookLists {
-	g := &codebookLists{collection: c, id: loaded.id, base: loaded.codebook.ListLayers()[0]}
+	g := &codebookLists{collection: c, id: loaded.id, base: loaded.codebook.ListLayers()[0], createTime: time.Now()}
 	g.layers.Store(g.newLayerSet(loaded, postings.New(loaded.codebook)))
 	g.setWrittenLayers(g.getLayers())
 	g.ctx, g.cancel = context.WithCancel(ctx)

@@ -20,6 +20,9 @@ const (
 	secondEntryHeadroom    = 1.25
 	// From minLargeNodeRowCount distinct rows on, a codebook gets further lists while the node has more than preferredListEntryCount entries for each.
 	minLargeNodeRowCount, preferredListEntryCount = 8_000_000, 320
+	// A codebook that a flush node has requested is replaced by one with second entries or with minListCountGain times the usual lists, but only once
+	// its lists are minEnlargedAge old. Until then further nodes may start, and the first searches should not compete with a build.
+	minListCountGain, minEnlargedAge = 1.5, time.Hour
 )
 
 // estimateRowCount returns the live rows of the whole collection. Keys are hashed, so the loaded shards are a sample of it.
@@ -40,6 +43,31 @@ func (c *Collection) computeSecondEntryHeadroom(nodeRowCount int64) float64 {
 	return float64(available) / ((1 + MemoryMargin) * float64(max(size, 1)))
 }
 
+// codebookSize is what a node requests beyond the usual codebook.
+type codebookSize struct {
+	hasSecondEntries   bool
+	preferredListCount int
+}
+
+// chooseCodebookSize takes the node's distinct rows, and the result of computeSecondEntryHeadroom.
+func chooseCodebookSize(distinctCount int64, headroom float64) codebookSize {
+	switch {
+	case distinctCount < minLargeNodeRowCount:
+		return codebookSize{}
+	case distinctCount >= minSecondEntryRowCount && headroom >= secondEntryHeadroom:
+		return codebookSize{true, int(2 * distinctCount / preferredListEntryCount)}
+	default:
+		return codebookSize{false, int(distinctCount / preferredListEntryCount)}
+	}
+}
+
+// exceedsCodebook reports whether s is worth a training for a collection of rowCount rows, whose lists of codebook have the given age.
+func (s codebookSize) exceedsCodebook(codebook *metapb.Codebook, rowCount int64, age time.Duration) bool {
+	usualCount := max(ivf.ChooseListCount(rowCount), int(codebook.GetListCount()))
+	return age >= minEnlargedAge &&
+		(s.hasSecondEntries && !codebook.GetHasSecondEntries() || float64(ivf.ClampListCount(s.preferredListCount, rowCount)) >= minListCountGain*float64(usualCount))
+}
+
 // requestTrainingIfNeeded takes the error of the latest attempt to build the lists.
 func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *metapb.Index, buildErr error) {
 	// The leader does not read its codebook again, so another node may be the first to find it lost.
@@ -50,7 +78,14 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 	}
 	inputs := training.Inputs{Index: metadata, LiveRowCount: c.estimateRowCount(), TrainingRowCount: c.TrainingRowCount, IsCodebookLost: indexfile.IsLost(buildErr)}
 	inputs.LacksSecondEntryMemory = headroom < 1
-	if serving := c.serving.Load(); serving != nil && serving.id == metadata.Codebook.GetId() {
+	// A group of near-duplicates costs a search as much as one row, and has a second entry already.
+	serving, distinctShare := c.serving.Load(), 1.0
+	if serving != nil {
+		distinctShare = serving.getLists().GetDistinctShare()
+	}
+	size := chooseCodebookSize(int64(distinctShare*float64(nodeRowCount)), headroom)
+	if serving != nil && serving.id == metadata.Codebook.GetId() {
+		inputs.PrefersLargerCodebook = size.exceedsCodebook(metadata.Codebook, inputs.LiveRowCount, time.Since(serving.createTime))
 		inputs.DriftedShare = float64(serving.driftedRowCount.Load()) / float64(max(1, serving.getLists().GetRowCount()))
 		inputs.IsMisfit = serving.isMisfit.Load()
 	}
@@ -58,25 +93,16 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 	if reason == "" {
 		return
 	}
-	// A group of near-duplicates costs a search as much as one row, and has a second entry already.
-	distinctShare := 1.0
-	if serving := c.serving.Load(); serving != nil {
-		distinctShare = serving.getLists().GetDistinctShare()
-	}
 	position, _ := c.getFirstShardSize()
 	err := c.updateMetadata(ctx, metadata.Codebook.GetId(), func(index *metapb.Index) bool {
 		if index.Id != metadata.Id || !index.TrainingRequest.EqualVT(metadata.TrainingRequest) {
 			return false
 		}
-		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: uint64(inputs.LiveRowCount), Reason: reason}
+		index.TrainingRequest = &metapb.TrainingRequest{
+			LiveRowCount: uint64(inputs.LiveRowCount), Reason: reason, HasSecondEntries: size.hasSecondEntries, PreferredListCount: uint32(size.preferredListCount),
+		}
 		index.Fit = cmp.Or(index.Fit, &metapb.CodebookFit{})
 		index.Fit.TrainingPosition = position
-		if entryCount := int64(distinctShare * float64(nodeRowCount)); entryCount >= minLargeNodeRowCount {
-			if entryCount >= minSecondEntryRowCount && headroom >= secondEntryHeadroom {
-				index.TrainingRequest.HasSecondEntries, entryCount = true, 2*entryCount
-			}
-			index.TrainingRequest.PreferredListCount = uint32(entryCount / preferredListEntryCount)
-		}
 		return true
 	})
 	if err != nil && ctx.Err() == nil {

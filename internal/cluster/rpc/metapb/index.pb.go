@@ -486,8 +486,10 @@ type Codebook struct {
 	BaseId uint64 `protobuf:"fixed64,6,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
 	// Whether a base puts each row in two lists.
 	HasSecondEntries bool `protobuf:"varint,7,opt,name=has_second_entries,json=hasSecondEntries,proto3" json:"has_second_entries,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the TrainingRequest of a base.
+	IgnoresNodeSize bool `protobuf:"varint,8,opt,name=ignores_node_size,json=ignoresNodeSize,proto3" json:"ignores_node_size,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Codebook) Reset() {
@@ -569,6 +571,13 @@ func (x *Codebook) GetHasSecondEntries() bool {
 	return false
 }
 
+func (x *Codebook) GetIgnoresNodeSize() bool {
+	if x != nil {
+		return x.IgnoresNodeSize
+	}
+	return false
+}
+
 type TrainingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An estimate for the whole collection.
@@ -578,8 +587,10 @@ type TrainingRequest struct {
 	HasSecondEntries bool `protobuf:"varint,3,opt,name=has_second_entries,json=hasSecondEntries,proto3" json:"has_second_entries,omitempty"`
 	// Can raise the number of lists above the one that live_row_count implies.
 	PreferredListCount uint32 `protobuf:"varint,4,opt,name=preferred_list_count,json=preferredListCount,proto3" json:"preferred_list_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set by a flush node, which does not know the rows and the memory of a query node.
+	IgnoresNodeSize bool `protobuf:"varint,5,opt,name=ignores_node_size,json=ignoresNodeSize,proto3" json:"ignores_node_size,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TrainingRequest) Reset() {
@@ -640,6 +651,13 @@ func (x *TrainingRequest) GetPreferredListCount() uint32 {
 	return 0
 }
 
+func (x *TrainingRequest) GetIgnoresNodeSize() bool {
+	if x != nil {
+		return x.IgnoresNodeSize
+	}
+	return false
+}
+
 var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
@@ -690,7 +708,7 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\vcodebook_id\x18\x01 \x01(\x06R\n" +
 	"codebookId\x120\n" +
 	"\x14expected_search_cost\x18\x02 \x01(\x01R\x12expectedSearchCost\x12+\n" +
-	"\x11training_position\x18\x03 \x01(\x04R\x10trainingPosition\"\xcd\x01\n" +
+	"\x11training_position\x18\x03 \x01(\x04R\x10trainingPosition\"\xf9\x01\n" +
 	"\bCodebook\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -699,12 +717,14 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"list_count\x18\x04 \x01(\rR\tlistCount\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x17\n" +
 	"\abase_id\x18\x06 \x01(\x06R\x06baseId\x12,\n" +
-	"\x12has_second_entries\x18\a \x01(\bR\x10hasSecondEntries\"\xaf\x01\n" +
+	"\x12has_second_entries\x18\a \x01(\bR\x10hasSecondEntries\x12*\n" +
+	"\x11ignores_node_size\x18\b \x01(\bR\x0fignoresNodeSize\"\xdb\x01\n" +
 	"\x0fTrainingRequest\x12$\n" +
 	"\x0elive_row_count\x18\x01 \x01(\x04R\fliveRowCount\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
 	"\x12has_second_entries\x18\x03 \x01(\bR\x10hasSecondEntries\x120\n" +
-	"\x14preferred_list_count\x18\x04 \x01(\rR\x12preferredListCountB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
+	"\x14preferred_list_count\x18\x04 \x01(\rR\x12preferredListCount\x12*\n" +
+	"\x11ignores_node_size\x18\x05 \x01(\bR\x0fignoresNodeSizeB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_metapb_index_proto_rawDescOnce sync.Once

@@ -192,6 +192,7 @@ func (m *Codebook) CloneVT() *Codebook {
 	r.RowCount = m.RowCount
 	r.BaseId = m.BaseId
 	r.HasSecondEntries = m.HasSecondEntries
+	r.IgnoresNodeSize = m.IgnoresNodeSize
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -212,6 +213,7 @@ func (m *TrainingRequest) CloneVT() *TrainingRequest {
 	r.Reason = m.Reason
 	r.HasSecondEntries = m.HasSecondEntries
 	r.PreferredListCount = m.PreferredListCount
+	r.IgnoresNodeSize = m.IgnoresNodeSize
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -495,6 +497,9 @@ func (this *Codebook) EqualVT(that *Codebook) bool {
 	if this.HasSecondEntries != that.HasSecondEntries {
 		return false
 	}
+	if this.IgnoresNodeSize != that.IgnoresNodeSize {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -521,6 +526,9 @@ func (this *TrainingRequest) EqualVT(that *TrainingRequest) bool {
 		return false
 	}
 	if this.PreferredListCount != that.PreferredListCount {
+		return false
+	}
+	if this.IgnoresNodeSize != that.IgnoresNodeSize {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -984,6 +992,16 @@ func (m *Codebook) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IgnoresNodeSize {
+		i--
+		if m.IgnoresNodeSize {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.HasSecondEntries {
 		i--
 		if m.HasSecondEntries {
@@ -1059,6 +1077,16 @@ func (m *TrainingRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IgnoresNodeSize {
+		i--
+		if m.IgnoresNodeSize {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.PreferredListCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreferredListCount))
@@ -1289,6 +1317,9 @@ func (m *Codebook) SizeVT() (n int) {
 	if m.HasSecondEntries {
 		n += 2
 	}
+	if m.IgnoresNodeSize {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1311,6 +1342,9 @@ func (m *TrainingRequest) SizeVT() (n int) {
 	}
 	if m.PreferredListCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreferredListCount))
+	}
+	if m.IgnoresNodeSize {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2497,6 +2531,26 @@ func (m *Codebook) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSecondEntries = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresNodeSize", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresNodeSize = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2638,6 +2692,26 @@ func (m *TrainingRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresNodeSize", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresNodeSize = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3857,6 +3931,26 @@ func (m *Codebook) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasSecondEntries = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresNodeSize", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresNodeSize = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4002,6 +4096,26 @@ func (m *TrainingRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresNodeSize", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresNodeSize = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
