@@ -355,3 +355,4 @@ The [journal](../README.md) has the design decisions.
 | [meta-peer-backoff](meta-peer-backoff.md) | The meta nodes had no quorum for a minute after a partition | Fixed |
 | [retired-gateway-stale-read](retired-gateway-stale-read.md) | A retired gateway read the collection that a restore or a recovery had replaced | Fixed |
 | [term-file-changed-after-verification](term-file-changed-after-verification.md) | A merge of term files stored bytes that had changed after their verification | Fixed |
+| [rows-changed-during-a-wait](rows-changed-during-a-wait.md) | Full passes, scans and exports used rows that they had verified before a wait | Fixed |

@@ -29,4 +29,4 @@ No failing run was traced to its block. The evidence is the panics' stack in the
 
 **Cost.** In three alternating runs of `BenchmarkPhotos` with 600,000 rows, no lookup or listing was slower by more than the noise of about 30%. A build of a category took 259 to 410 ns a row instead of 240 to 309, and the others were unchanged.
 
-**Limit.** Rows are still verified in their mapping, not in a copy. A build would miss a page that changes and changes back between its two verifications. The other readers of rows were not reviewed.
+**Limit.** Rows are still verified in their mapping, not in a copy. A build would miss a page that changes and changes back between its two verifications. A [review of the other readers](rows-changed-during-a-wait.md) found three more.
