@@ -43,7 +43,8 @@ const (
 func (c blockChoice) restrictMasks(drifted blockSet, masks []uint64) {
 	if c == allBlocks {
 		return
-	} else if c == otherBlocks {
+	}
+	if c == otherBlocks {
 		drifted = ^drifted
 	}
 	for block := range len(masks) * pageBlockCount {
