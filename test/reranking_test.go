@@ -173,6 +173,9 @@ func TestHybridSearchReadsOneViewOfEachShard(t *testing.T) {
 		{Key: "changing", Vector: []float32{1e6, 0}, Attributes: map[string]any{"title": "zebra"}},
 	}
 	insertRows(t, c, "photos", versions[0])
+	// The gateway's later reads include the rows that this one has seen.
+	_, err := c.Count(t.Context(), "photos")
+	require.NoError(t, err)
 	isDone := make(chan error, 1)
 	go func() {
 		var err error
@@ -196,7 +199,7 @@ func TestRerankingThroughHTTPAndTheCommandLine(t *testing.T) {
 		return []map[string]any{{"title": "sea"}, {"sales": 0, "counts": make([]int, 1000)}, {"title": "red bicycle", "sales": 4}}[index]
 	})
 	api := newHTTPAPI(t, cluster)
-	api.requireResult("/photos/search", `{"vector": [0, 0], "rank_by": "sqrt(attributes.sales)", "output_attributes": []}`, `{"exact": true, "hits": [
+	api.requireResult("/photos/search", `{"vector": [0, 0], "rank_by": "sqrt(attributes.sales)", "output_attributes": [], "consistency": "strong"}`, `{"exact": true, "hits": [
 		{"key": "photo-00002", "distance": 4, "score": 2, "attributes": {}}, {"key": "photo-00001", "distance": 1, "score": 0, "attributes": {}},
 		{"key": "photo-00000", "distance": 0, "attributes": {}}]}`)
 	output, err := cluster.RunCommand("search", "photos", "--key=photo-00000", "--text=bicycles", "--candidate-count=3", "--top-k=1")
