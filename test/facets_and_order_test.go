@@ -89,18 +89,23 @@ func TestFacetsAreExactAcrossNodes(t *testing.T) {
 	}
 }
 
-func TestFacetThatCannotBeDeterminedIsRefused(t *testing.T) {
+func TestFacetsAreRefusedOnlyBeyondTheirTotalSize(t *testing.T) {
 	c := startPhotoCluster(t, nil).Client
-	insertNumberedPhotos(t, c, 3000, func(index int) map[string]any { return map[string]any{"caption": fmt.Sprintf("%01000d", index)} })
-	query := client.CountQuery{Facets: []string{"caption"}, FacetLimit: 1}
-	result, err := c.CountByQuery(t.Context(), "photos", query)
-	require.NoError(t, err)
-	require.Equal(t, []client.FacetValue{{Value: strings.Repeat("0", 1000), RowCount: 1}}, result.Facets[0].Values)
-	// The facets share the size of the second round.
-	for index := range 15 {
-		query.Facets = append(query.Facets, fmt.Sprint("absent", index))
+	// Each of these attributes has 3 MB of values, and the second round has 16 MiB for all facets.
+	captionNames, absentNames := strings.Split("abcdefgh", ""), strings.Split("ijklmnopqrstuv", "")
+	insertNumberedPhotos(t, c, 3000, func(index int) map[string]any {
+		captions := map[string]any{}
+		for _, name := range captionNames {
+			captions[name] = fmt.Sprintf("%01000d", index)
+		}
+		return captions
+	})
+	result, err := c.CountByQuery(t.Context(), "photos", client.CountQuery{Facets: slices.Concat(captionNames[:2], absentNames), FacetLimit: 1})
+	require.NoError(t, err, "a facet with few values leaves its share to the others")
+	for _, facet := range result.Facets[:2] {
+		require.Equal(t, []client.FacetValue{{Value: strings.Repeat("0", 1000), RowCount: 1}}, facet.Values)
 	}
-	_, err = c.CountByQuery(t.Context(), "photos", query)
+	_, err = c.CountByQuery(t.Context(), "photos", client.CountQuery{Facets: captionNames, FacetLimit: 1})
 	require.ErrorIs(t, err, client.ErrInvalidArgument)
 	require.ErrorContains(t, err, "too many have similar counts")
 }

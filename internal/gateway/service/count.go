@@ -44,12 +44,12 @@ func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) 
 		query.FacetLimit = cmp.Or(request.GetFacetLimit(), defaultFacetLimit)
 	}
 	// The second round counts everything again, so that the whole response comes from one view of each shard.
-	for facetSize, isLastRound := firstFacetSize, false; ; facetSize, isLastRound = maxFacetSize/len(request.Facets), true {
+	for facetSize, isLastRound := firstFacetSize, false; ; isLastRound = true {
 		responses, position, err := r.readCounts(ctx, route, query, facetSize, isLastRound)
 		if err != nil {
 			return nil, err
 		}
-		receivedSize, completeSize := measureFacets(responses)
+		receivedSize, completeSizes := measureFacets(responses, len(request.Facets))
 		if err := admission.GetReservation(ctx).GrowTo(admission.RequestOverheadBytes + request.SizeVT() + facetMemoryFactor*receivedSize); err != nil {
 			return nil, err
 		}
@@ -60,7 +60,9 @@ func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) 
 			return nil, apierror.NewInvalid("facets[%d]: the most frequent values of %.64q cannot be determined from %d bytes of them, because too many have similar counts; "+
 				"narrow the filter, or request fewer facets", inexactIndex, request.Facets[inexactIndex], facetSize)
 		}
-		if err := admission.GetReservation(ctx).GrowTo(facetMemoryFactor * min(completeSize, maxFacetSize)); err != nil {
+		var totalSize int
+		facetSize, totalSize = divideFacetSize(completeSizes)
+		if err := admission.GetReservation(ctx).GrowTo(facetMemoryFactor * totalSize); err != nil {
 			return nil, err
 		}
 	}
@@ -103,14 +105,25 @@ func (r *reader) readCounts(ctx context.Context, route *fanout.ReadRoute, query 
 	})
 }
 
-// measureFacets returns the size of responses, and about that which they would have with all values.
-func measureFacets(responses []*querypb.CountResponse) (receivedSize, completeSize int) {
+// measureFacets returns the size of responses, and about that which each facet would have with all values.
+func measureFacets(responses []*querypb.CountResponse, facetCount int) (receivedSize int, completeSizes []int) {
+	completeSizes = make([]int, facetCount)
 	for _, response := range responses {
-		for _, counts := range response.Facets {
-			receivedSize, completeSize = receivedSize+counts.SizeVT(), completeSize+int(counts.CompleteSize)
+		for index, counts := range response.Facets {
+			receivedSize += counts.SizeVT()
+			completeSizes[index] += int(counts.CompleteSize)
 		}
 	}
-	return receivedSize, completeSize
+	return receivedSize, completeSizes
+}
+
+// divideFacetSize returns the largest limit on each facet under which all take at most maxFacetSize bytes, and their size under it.
+func divideFacetSize(completeSizes []int) (facetSize, totalSize int) {
+	for index, size := range slices.Sorted(slices.Values(completeSizes)) {
+		facetSize = (maxFacetSize - totalSize) / (len(completeSizes) - index)
+		totalSize += min(size, facetSize)
+	}
+	return facetSize, totalSize
 }
 
 // mergeCounts returns the index of the first facet that responses do not determine, or -1.
