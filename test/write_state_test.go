@@ -30,7 +30,9 @@ func requireWritesRefused(t *testing.T, c *client.Client, name string, code code
 	_, updateErr := c.Update(ctx, name, []client.RowUpdate{{Key: "absent", Set: map[string]any{"b": 1}}}, options...)
 	_, deleteErr := c.Delete(ctx, name, []string{"a"}, options...)
 	_, filterErr := c.DeleteByFilter(ctx, name, `key == "a"`, options...)
-	for _, err := range []error{insertErr, updateErr, deleteErr, filterErr} {
+	// The successor or the source may have a match that this collection lacks.
+	_, unmatchedErr := c.DeleteByFilter(ctx, name, `key == "absent"`, options...)
+	for _, err := range []error{insertErr, updateErr, deleteErr, filterErr, unmatchedErr} {
 		require.Equal(t, code, status.Code(err), "%v", err)
 	}
 	var failure *client.Error

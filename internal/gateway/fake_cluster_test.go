@@ -192,6 +192,8 @@ func (c *fakeCluster) Append(ctx context.Context, schema *metapb.Collection, wri
 			results[index].Position = uint64(len(c.logs[id]))
 			if c.faults.isProbeStale != nil && write.Condition != nil && write.Condition.ReadPosition == math.MaxUint64 {
 				results[index].Condition = &logpb.ConditionResult{IsStale: c.faults.isProbeStale(write.Shard)}
+			} else if write.Condition != nil && len(write.Condition.SkippedRows) > 0 {
+				results[index].Condition = &logpb.ConditionResult{SkippedRows: write.Condition.SkippedRows}
 			}
 		}
 	}

@@ -145,7 +145,12 @@ func (d *filterDelete) deleteAll(ctx context.Context) error {
 			return d.deleteRange(workerContext, index*shardCount/deleteWorkerCount, (index+1)*shardCount/deleteWorkerCount)
 		})
 	}
-	return workers.Wait()
+	if err := workers.Wait(); err != nil || d.mayHaveDeleted.Load() {
+		return err
+	}
+	// Only a batch meets the write fence. Without one, the call would succeed on a standby or a retired collection, although
+	// its source or its successor has matches. Like any other key, this one is deleted only if it matches.
+	return d.deleteBatch(ctx, []*querypb.Row{{Key: "any key"}})
 }
 
 func (d *filterDelete) describeFailure(err error, position token.Token) error {
