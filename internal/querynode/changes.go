@@ -178,7 +178,7 @@ func removeSupersededTombstones(served *servedShard, result *querypb.ShardChange
 	for indexes := range slices.Chunk(tombstoneIndexes, maxTombstoneLookupCount) {
 		view, isReadable := served.acquireViewWith(func(current *replica.Replica) {
 			for _, index := range indexes {
-				if change := result.Changes[index]; current.IsTombstoneSuperseded([]byte(change.Key), change.Version) {
+				if change := result.Changes[index]; current.IsTombstoneSuperseded([]byte(change.Key), change.Position) {
 					result.Changes[index], applied = nil, current.Applied()
 				}
 			}

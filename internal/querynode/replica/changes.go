@@ -128,9 +128,8 @@ func (r *changeReader) visitWrite(position uint64, write record.Row) {
 	}
 }
 
-// IsTombstoneSuperseded reports whether the key of a stored tombstone with version has a later write. It may return false if
-// that write is a delete too, with the same version or none.
-func (r *Replica) IsTombstoneSuperseded(key []byte, version uint64) bool {
-	lastVersion := r.FindDeletedVersion(key)
-	return lastVersion != 0 && lastVersion != version || r.FindPosition(key) != 0
+// IsTombstoneSuperseded reports whether the key of the tombstone at position has a later write. It returns false if the last
+// write is a delete without a version.
+func (r *Replica) IsTombstoneSuperseded(key []byte, position uint64) bool {
+	return r.findTombstone(key).position > position || r.FindPosition(key) != 0
 }

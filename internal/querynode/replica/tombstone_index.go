@@ -75,13 +75,16 @@ func (x *tombstoneIndex) prune(superseded *positionSet) {
 func (x *tombstoneIndex) getByteCount() int64 { return x.entryCount * tombstoneEntrySize }
 
 // FindDeletedVersion returns the version of key if its last write is a delete that the replica still stores, and otherwise 0.
-func (r *Replica) FindDeletedVersion(key []byte) uint64 {
+func (r *Replica) FindDeletedVersion(key []byte) uint64 { return r.findTombstone(key).version }
+
+// findTombstone returns the zero value unless the last write of key is a stored delete with a version.
+func (r *Replica) findTombstone(key []byte) tombstone {
 	if r.tombstones.entryCount == 0 {
-		return 0
+		return tombstone{}
 	}
 	partition, id := r.tombstones.locateKey(key)
 	if entry, exists := (*partition)[id]; exists && r.superseded.contains(entry.position) {
-		return entry.version
+		return entry
 	}
-	return 0
+	return tombstone{}
 }
