@@ -26,8 +26,18 @@ A fence orders processes. Within one, each shard has one writing goroutine, and 
 | A copies "insert k". B resumes before the earlier delete of k, and repeats that | A page has no superseded tombstone. The feed's first design allowed one |
 | The standby is promoted, and a supervisor restarts the mirror | A promoted target needs `demote`. A flag that overwrites would have stayed in the supervisor's command line |
 | A client writes between the target's creation and its first fence | The target is created with a pending standby state, which gateways refuse |
-| The search for extra keys misses k in the source, the feed then copies k, and the search deletes it | Both sides are read again while no page is being written |
-| That search overwrites a tombstone that the feed has just copied, and so loses its version | The same second read |
+| The search for extra keys finds k, the feed then copies a row or a tombstone of k, and the search deletes it | The target is read again while no page is being written |
+| A copies k, and dies with an empty cursor in its checkpoint. k is deleted, and its tombstone expires. B's empty cursor cannot expire | A checkpoint with an empty cursor is discarded, so B searches for extra keys |
+
+## Extra keys
+
+| Option | Result |
+|---|---|
+| Scan the target, and look each key up in the source | Built first. Neither read shows a tombstone, so after a new source ID or a failback the target kept versions that made it skip valid inserts |
+| Clear the target's tombstones before the copy | Not built. A failover during the copy would lack every takedown |
+| **Note the target's position before the copy, and read its feed afterwards** (chosen) | A full read writes every key of the source, so a key whose last write precedes that position is extra. It needs no read of the source |
+
+The feed had to become exact for this: it returned a tombstone that a later one with the same version had superseded, which would have looked extra.
 
 ## The switch
 
@@ -39,6 +49,7 @@ One transaction for all of it would have been shorter, but works only within a c
 |---|---|---|
 | A request spans log groups, whose fences commit at different times | Gateways forward the refused rows to the successor; the clients resend them; gateways hold new writes for 200 ms before the fence | Holding. A forwarded write escapes the client's sequence fences, which are per collection. A resend loses the skipped keys of the committed part. A split write is still reported exactly |
 | A read through the alias ignores the source's tokens | Accept 1 s without read-your-writes; promote 1 s after the last copied write | The wait, which is most of the pause |
+| Another mirror takes over while the source is fenced | Leave the fence to it; reopen the source at once; reopen it at the timeout | The last. The first was built, and left the source closed for good if that mirror had no `--switch-alias` |
 | The target fails while the source is fenced | Wait; reopen the source | Reopen after 20 s, which is below the clients' timeout |
 
 Three switches under eight HTTP writers (8, 256, 8 and 64 shards) paused the writes for 1.18, 1.18 and 1.29 s, and split no request.
@@ -74,7 +85,3 @@ Copies of the 3 KB vector and system calls dominate the profiles of the mirror, 
 
 The phases were meant to spread the reads, but concurrent reads apparently share wakeups and fsyncs. `GOGC=400` in the mirror cost half as much system time again.
 The findable p99 rose by more than the target's fifth in most runs. Here both clusters share a disk and the cores have other users, so only a full machine can decide that.
-
-## Open
-
-After a new source ID, the target keeps the tombstones of the earlier source until they expire. A read of the source cannot tell an absent key from a deleted one.

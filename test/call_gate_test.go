@@ -24,7 +24,9 @@ type callGate struct {
 	gateway *grpc.ClientConn
 	// selectsCall is nil unless the next call that it selects is to be held.
 	selectsCall atomic.Pointer[func(request any) bool]
-	held        chan func() error
+	// holdsResponse makes the selected call reach the gateway before it is held.
+	holdsResponse atomic.Bool
+	held          chan func() error
 }
 
 func startCallGate(t *testing.T, cluster *harness.Cluster) *callGate {
@@ -54,6 +56,10 @@ func (g *callGate) forwardCall(ctx context.Context, request any, info *grpc.Unar
 	if selectsCall == nil || !(*selectsCall)(request) || !g.selectsCall.CompareAndSwap(selectsCall, nil) {
 		return response, send(ctx)
 	}
+	if g.holdsResponse.Swap(false) {
+		err := send(ctx)
+		send = func(context.Context) error { return err }
+	}
 	result := make(chan error, 1)
 	g.held <- func() error {
 		err := send(harness.NewContext(g.t))
@@ -70,6 +76,11 @@ func (g *callGate) forwardCall(ctx context.Context, request any, info *grpc.Unar
 
 func (g *callGate) holdNextCall(selectsCall func(request any) bool) {
 	g.selectsCall.Store(&selectsCall)
+}
+
+func (g *callGate) holdNextResponse(selectsCall func(request any) bool) {
+	g.holdsResponse.Store(true)
+	g.holdNextCall(selectsCall)
 }
 
 func (g *callGate) waitForHeldCall() {

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -184,25 +183,28 @@ func TestMirrorFollowsASourceWithANewID(t *testing.T) {
 	createMirrorSource(t, c.Client, "source")
 	insertRows(t, c.Client, "source", append(buildNumberedRows("old-", 2500), client.Row{Key: "both", Vector: []float32{1, 1}, Version: 9})...)
 	proxy := startCallGate(t, c)
-	mirror := startMirrorAt(t, proxy.address, "source", "target", "--target-address", joinAddresses(c))
+	mirror := startMirror(t, c, "source", "target", "--target-address", proxy.address)
 	mirror.waitUntilCaughtUp()
 	require.NoError(t, c.Client.DropCollection(t.Context(), "source"))
 	mirror.waitForOutput("waiting for the source")
 	require.Len(t, scanRowsByKey(t, c.Client, "target"), 2501)
 
-	// The first lookup misses its keys, two of which the feed then delivers before the extra keys are deleted.
-	var lookedUp atomic.Pointer[veclogv1.GetRequest]
-	proxy.holdNextCall(func(request any) bool {
-		get, isGet := request.(*veclogv1.GetRequest)
-		return isGet && !lookedUp.CompareAndSwap(nil, get)
+	// The first read of the target shows extra keys, three of which the mirror then copies before it receives that response.
+	proxy.holdNextResponse(func(request any) bool {
+		_, isChanges := request.(*veclogv1.ChangesRequest)
+		return isChanges
 	})
 	createMirrorSource(t, c.Client, "source")
 	proxy.waitForHeldCall()
-	keys := slices.DeleteFunc(slices.Clone(lookedUp.Load().Keys), func(key string) bool { return key == "both" })
+	keys := []string{"old-0", "old-1"}
 	insertRows(t, c.Client, "source", client.Row{Key: keys[0], Vector: []float32{3, 3}}, client.Row{Key: "both", Vector: []float32{2, 2}, Version: 2})
 	_, err := c.Client.Delete(t.Context(), "source", keys[1:2], client.WithVersions(5))
 	require.NoError(t, err)
-	mirror.waitUntilCaughtUp()
+	harness.WaitUntil(t, "the mirror copies the changes", func() bool {
+		rows := scanRowsByKey(t, c.Client, "target")
+		return rows[keys[0]].Vector[0] == 3 && rows[keys[1]].Key == "" && rows["both"].Version == 2
+	})
+	require.Greater(t, time.Since(mirror.readCopiedTime()), time.Hour, "the lag is unknown while the target has extra keys")
 	require.NoError(t, proxy.releaseHeldCall())
 	mirror.waitForOutput("the target has no extra keys")
 	require.Equal(t, scanRowsByKey(t, c.Client, "source"), scanRowsByKey(t, c.Client, "target"))

@@ -226,10 +226,10 @@ type MirrorCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each part of the source's change feed, the cursor before which the target has every change.
 	Cursors []string `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	// The target may still have keys that the source lacks.
-	HasExtraKeys  bool `protobuf:"varint,2,opt,name=has_extra_keys,json=hasExtraKeys,proto3" json:"has_extra_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A position token of the target, or empty. The source lacks each key whose last write it still covers once the cursors have caught up.
+	ExtraKeysPosition string `protobuf:"bytes,2,opt,name=extra_keys_position,json=extraKeysPosition,proto3" json:"extra_keys_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MirrorCheckpoint) Reset() {
@@ -269,11 +269,11 @@ func (x *MirrorCheckpoint) GetCursors() []string {
 	return nil
 }
 
-func (x *MirrorCheckpoint) GetHasExtraKeys() bool {
+func (x *MirrorCheckpoint) GetExtraKeysPosition() string {
 	if x != nil {
-		return x.HasExtraKeys
+		return x.ExtraKeysPosition
 	}
-	return false
+	return ""
 }
 
 type RecordMirrorCheckpointRequest struct {
@@ -8677,10 +8677,10 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x04peer\x18\a \x01(\tR\x04peer\x12\x17\n" +
 	"\apeer_id\x18\b \x01(\tR\x06peerId\x12,\n" +
 	"\x12mirror_producer_id\x18\t \x01(\fR\x10mirrorProducerIdB\x11\n" +
-	"\x0f_expected_epoch\"R\n" +
+	"\x0f_expected_epoch\"\\\n" +
 	"\x10MirrorCheckpoint\x12\x18\n" +
-	"\acursors\x18\x01 \x03(\tR\acursors\x12$\n" +
-	"\x0ehas_extra_keys\x18\x02 \x01(\bR\fhasExtraKeys\"\xcb\x01\n" +
+	"\acursors\x18\x01 \x03(\tR\acursors\x12.\n" +
+	"\x13extra_keys_position\x18\x02 \x01(\tR\x11extraKeysPosition\"\xcb\x01\n" +
 	"\x1dRecordMirrorCheckpointRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +

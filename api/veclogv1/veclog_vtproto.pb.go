@@ -86,7 +86,7 @@ func (m *MirrorCheckpoint) CloneVT() *MirrorCheckpoint {
 		return (*MirrorCheckpoint)(nil)
 	}
 	r := new(MirrorCheckpoint)
-	r.HasExtraKeys = m.HasExtraKeys
+	r.ExtraKeysPosition = m.ExtraKeysPosition
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3052,7 +3052,7 @@ func (this *MirrorCheckpoint) EqualVT(that *MirrorCheckpoint) bool {
 			return false
 		}
 	}
-	if this.HasExtraKeys != that.HasExtraKeys {
+	if this.ExtraKeysPosition != that.ExtraKeysPosition {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7255,15 +7255,12 @@ func (m *MirrorCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasExtraKeys {
+	if len(m.ExtraKeysPosition) > 0 {
+		i -= len(m.ExtraKeysPosition)
+		copy(dAtA[i:], m.ExtraKeysPosition)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExtraKeysPosition)))
 		i--
-		if m.HasExtraKeys {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x12
 	}
 	if len(m.Cursors) > 0 {
 		for iNdEx := len(m.Cursors) - 1; iNdEx >= 0; iNdEx-- {
@@ -14972,8 +14969,9 @@ func (m *MirrorCheckpoint) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.HasExtraKeys {
-		n += 2
+	l = len(m.ExtraKeysPosition)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18600,10 +18598,10 @@ func (m *MirrorCheckpoint) UnmarshalVT(dAtA []byte) error {
 			m.Cursors = append(m.Cursors, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasExtraKeys", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraKeysPosition", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -18613,12 +18611,24 @@ func (m *MirrorCheckpoint) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasExtraKeys = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExtraKeysPosition = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -39181,10 +39191,10 @@ func (m *MirrorCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Cursors = append(m.Cursors, stringValue)
 			iNdEx = postIndex
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasExtraKeys", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraKeysPosition", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -39194,12 +39204,28 @@ func (m *MirrorCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasExtraKeys = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ExtraKeysPosition = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,8 +51,8 @@ func (s *session) copyVectorIndex(ctx context.Context) (isReady bool, _ error) {
 	if err != nil || copied.State != client.IndexUntrained {
 		return copied.State == client.IndexReady, err
 	}
-	rowCount, err := s.mirror.countTargetRows(ctx, s.target)
-	return rowCount < uint64(copied.TrainingRowCount), err
+	counted, err := s.mirror.countTargetRows(ctx, s.target)
+	return counted.RowCount < uint64(copied.TrainingRowCount), err
 }
 
 // waitForIndexes returns once the target can serve the searches of the source at a similar cost.

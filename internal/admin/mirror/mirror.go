@@ -88,7 +88,7 @@ func (m *Mirror) GetProgress() Progress {
 	progress := Progress{CopiedCount: m.copiedCount.Load()}
 	if s := m.session.Load(); s != nil {
 		var copiedTime time.Time
-		if copiedTime, progress.RemainingCount = s.parts.getProgress(); !copiedTime.IsZero() {
+		if copiedTime, progress.RemainingCount = s.parts.getProgress(); !copiedTime.IsZero() && s.getExtraKeysPosition() == "" {
 			progress.Lag, progress.HasCaughtUp = time.Since(copiedTime), true
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/token"
 )
 
 const (
@@ -33,8 +35,10 @@ type session struct {
 	writer *client.Client
 	parts  *partTable
 	// writeMutex is held shared during the write of a page, and exclusively while extra keys are checked and deleted.
-	writeMutex   sync.RWMutex
-	hasExtraKeys atomic.Bool
+	writeMutex        sync.RWMutex
+	extraKeysPosition atomic.Pointer[string]
+	// checkedRetention is the longest retention that raiseRetention has seen. It belongs to the task that checks the source.
+	checkedRetention time.Duration
 	// lastWriteTime is when the last write to the target succeeded, or when the session began.
 	lastWriteTime atomic.Pointer[time.Time]
 }
@@ -120,26 +124,33 @@ func (s *session) loadCheckpoint(ctx context.Context, discardsCheckpoint bool) e
 	if err != nil {
 		return err
 	}
-	if discardsCheckpoint || len(checkpoint.Cursors) == 0 {
-		rowCount, err := s.mirror.countTargetRows(ctx, s.target)
+	// An empty cursor never expires, although its part may have written rows whose tombstones have been dropped since.
+	if discardsCheckpoint || len(checkpoint.Cursors) == 0 || slices.Contains(checkpoint.Cursors, "") {
+		counted, err := s.mirror.countTargetRows(ctx, s.target)
 		if err != nil {
 			return err
 		}
 		partCount := min(cmp.Or(s.mirror.config.PartCount, DefaultPartCount), s.source.ShardCount)
-		checkpoint = &veclogv1.MirrorCheckpoint{Cursors: make([]string, partCount), HasExtraKeys: rowCount > 0}
-		s.mirror.config.Logger.Info("copying all rows", "source", s.source.Name, "target", s.target.Name, "target_row_count", rowCount)
+		checkpoint = &veclogv1.MirrorCheckpoint{Cursors: make([]string, partCount)}
+		if position, err := token.Decode(counted.Position); err != nil || len(position.Entries) > 0 {
+			checkpoint.ExtraKeysPosition = counted.Position
+		}
+		s.mirror.config.Logger.Info("copying all rows", "source", s.source.Name, "target", s.target.Name, "target_row_count", counted.RowCount)
 	} else {
 		s.mirror.config.Logger.Info("resuming from the checkpoint", "source", s.source.Name, "target", s.target.Name)
 	}
 	s.parts = newPartTable(checkpoint.Cursors)
-	s.hasExtraKeys.Store(checkpoint.HasExtraKeys)
+	s.extraKeysPosition.Store(&checkpoint.ExtraKeysPosition)
 	s.lastWriteTime.Store(new(time.Now()))
+	if err := s.raiseRetention(ctx, s.source); err != nil {
+		return err
+	}
 	_, err = s.copyIndexes(ctx)
 	return err
 }
 
 func (s *session) saveCheckpoint(ctx context.Context) error {
-	_, err := s.recordCheckpoint(ctx, &veclogv1.MirrorCheckpoint{Cursors: s.parts.listCursors(), HasExtraKeys: s.hasExtraKeys.Load()})
+	_, err := s.recordCheckpoint(ctx, &veclogv1.MirrorCheckpoint{Cursors: s.parts.listCursors(), ExtraKeysPosition: s.getExtraKeysPosition()})
 	return err
 }
 
@@ -159,8 +170,11 @@ func (s *session) followSource(ctx context.Context) error {
 	}
 	repeatCheck(func() error { return s.saveCheckpoint(taskCtx) })
 	repeatCheck(func() error {
-		_, err := s.mirror.describeSource(taskCtx, s.mirror.config.SourceName, s.source.ID)
-		return err
+		source, err := s.mirror.describeSource(taskCtx, s.mirror.config.SourceName, s.source.ID)
+		if err != nil {
+			return err
+		}
+		return s.raiseRetention(taskCtx, source)
 	})
 	for index := range s.parts.listCursors() {
 		s.startPart(taskCtx, tasks, index)
@@ -186,8 +200,11 @@ func (s *session) followSource(ctx context.Context) error {
 // runToGoal returns errGoalReached at the end that the Config names, and nil if there is none.
 func (s *session) runToGoal(ctx context.Context) error {
 	err := s.parts.waitUntilCopied(ctx, s.mirror.startTime)
-	if err == nil && s.hasExtraKeys.Load() {
+	if err == nil && s.getExtraKeysPosition() != "" {
 		err = s.deleteExtraKeys(ctx)
+	}
+	if err == nil {
+		err = s.copySnapshotSchedule(ctx)
 	}
 	switch config := s.mirror.config; {
 	case err != nil:

@@ -57,7 +57,7 @@ func (m *Mirror) isAliasAvailable(ctx context.Context, source, target client.Col
 	return named.Name != m.config.SwitchAlias && (named.ID == source.ID || named.ID == target.ID), err
 }
 
-// retireSource runs the first three steps. Unless it succeeds or another mirror has taken over, it leaves the source writable.
+// retireSource runs the first three steps. Unless it or another switch succeeds, it leaves the source writable.
 func (s *session) retireSource(ctx context.Context) error {
 	if s.source.WriteState.Mode == client.Writable {
 		if err := s.waitForIndexes(ctx); err != nil {
@@ -80,10 +80,21 @@ func (s *session) retireSource(ctx context.Context) error {
 	if fenceCtx.Err() != nil {
 		err = context.Cause(fenceCtx)
 	}
-	if !errors.Is(err, errSuperseded) && !errors.Is(err, client.ErrAccessDenied) {
-		s.cancelSwitch(context.WithoutCancel(ctx))
+	deadline, _ := fenceCtx.Deadline()
+	if ctx = context.WithoutCancel(ctx); !errors.Is(err, client.ErrAccessDenied) && (!errors.Is(err, errSuperseded) || !s.waitForEndOfFence(ctx, deadline)) {
+		s.cancelSwitch(ctx)
 	}
 	return err
+}
+
+// waitForEndOfFence gives the mirror that has taken over until deadline to continue the switch. It may have no --switch-alias.
+func (s *session) waitForEndOfFence(ctx context.Context, deadline time.Time) (hasEnded bool) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return wait.PollUntil(ctx, pollInterval, func() bool {
+		source, err := s.mirror.describeSource(ctx, s.source.Name, s.source.ID)
+		return errors.Is(err, errSourceReplaced) || err == nil && source.WriteState.Mode != client.Fenced
+	}) == nil
 }
 
 // waitForLowLag returns once a round of copying is short, or no shorter than the round before it.

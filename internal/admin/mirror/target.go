@@ -72,18 +72,17 @@ func (m *Mirror) checkTargetIsAvailable(ctx context.Context, source, target clie
 	case state.Epoch != 0:
 		return fmt.Errorf("target %q is %s; %s", target.Name, state.Mode, remedy)
 	}
-	rowCount, err := m.countTargetRows(ctx, target)
-	if err == nil && rowCount > 0 {
-		return fmt.Errorf("target %q has %d rows and is not a standby; %s", target.Name, rowCount, remedy)
+	counted, err := m.countTargetRows(ctx, target)
+	if err == nil && counted.RowCount > 0 {
+		return fmt.Errorf("target %q has %d rows and is not a standby; %s", target.Name, counted.RowCount, remedy)
 	}
 	return err
 }
 
-func (m *Mirror) countTargetRows(ctx context.Context, target client.Collection) (uint64, error) {
-	counted, err := retryCall(ctx, m, "count the target's rows", func() (client.CountResult, error) {
+func (m *Mirror) countTargetRows(ctx context.Context, target client.Collection) (client.CountResult, error) {
+	return retryCall(ctx, m, "count the target's rows", func() (client.CountResult, error) {
 		return m.target.Count(ctx, target.Name, listStrongReadOptions(target)...)
 	})
-	return counted.RowCount, err
 }
 
 func listStrongReadOptions(collection client.Collection) []client.ReadOption {

@@ -45,12 +45,12 @@ class SetWriteStateRequest(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., mode: _Optional[str] = ..., force: bool = ..., switch_alias: _Optional[str] = ..., expected_id: _Optional[str] = ..., expected_epoch: _Optional[int] = ..., peer: _Optional[str] = ..., peer_id: _Optional[str] = ..., mirror_producer_id: _Optional[bytes] = ...) -> None: ...
 
 class MirrorCheckpoint(_message.Message):
-    __slots__ = ("cursors", "has_extra_keys")
+    __slots__ = ("cursors", "extra_keys_position")
     CURSORS_FIELD_NUMBER: _ClassVar[int]
-    HAS_EXTRA_KEYS_FIELD_NUMBER: _ClassVar[int]
+    EXTRA_KEYS_POSITION_FIELD_NUMBER: _ClassVar[int]
     cursors: _containers.RepeatedScalarFieldContainer[str]
-    has_extra_keys: bool
-    def __init__(self, cursors: _Optional[_Iterable[str]] = ..., has_extra_keys: bool = ...) -> None: ...
+    extra_keys_position: str
+    def __init__(self, cursors: _Optional[_Iterable[str]] = ..., extra_keys_position: _Optional[str] = ...) -> None: ...
 
 class RecordMirrorCheckpointRequest(_message.Message):
     __slots__ = ("collection", "expected_id", "mirror_producer_id", "checkpoint")

@@ -1,0 +1,43 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+// raiseRetention keeps the target from dropping a tombstone that the described source retains.
+func (s *session) raiseRetention(ctx context.Context, source client.Collection) error {
+	if source.TombstoneRetention <= s.checkedRetention {
+		return nil
+	}
+	s.checkedRetention = source.TombstoneRetention
+	_, err := retryCall(ctx, s.mirror, "raise the target's tombstone_retention", func() (client.Collection, error) {
+		if target, err := s.mirror.target.DescribeCollection(ctx, s.target.Name); err != nil || target.TombstoneRetention >= source.TombstoneRetention {
+			return target, err
+		}
+		return s.mirror.target.SetTombstoneRetention(ctx, s.target.Name, source.TombstoneRetention)
+	})
+	return err
+}
+
+// copySnapshotSchedule gives the target the source's schedule, unless it has one. The target must have caught up, or its first
+// snapshot would be incomplete.
+func (s *session) copySnapshotSchedule(ctx context.Context) error {
+	_, err := retryCall(ctx, s.mirror, "copy the snapshot schedule", func() (none client.SnapshotSchedule, _ error) {
+		original, err := s.mirror.source.GetSnapshotSchedule(ctx, s.source.Name)
+		if errors.Is(err, client.ErrAccessDenied) {
+			// The calls for snapshots accept no alias, and the key may cover only that.
+			s.mirror.config.Logger.Warn("the source's snapshot schedule is not copied", "error", err)
+			return none, nil
+		} else if err != nil || original == none {
+			return none, err
+		}
+		if copied, err := s.mirror.target.GetSnapshotSchedule(ctx, s.target.Name); err != nil || copied != none {
+			return none, err
+		}
+		return none, s.mirror.target.SetSnapshotSchedule(ctx, s.target.Name, original)
+	})
+	return err
+}
