@@ -138,7 +138,8 @@ func verifyArchive(t *testing.T, archive []byte) *harness.Cluster {
 	schema, err := cluster.Client.DescribeCollection(t.Context(), archivedSchema.Name)
 	require.NoError(t, err)
 	collectionID := schema.ID
-	schema.ID = ""
+	require.Equal(t, client.WriteState{Mode: client.Writable}, schema.WriteState)
+	schema.ID, schema.WriteState = "", client.WriteState{}
 	require.Equal(t, archivedSchema, schema)
 	model := buildArchivedModel()
 	requireArchivedRows(t, cluster.Client, model)

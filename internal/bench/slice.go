@@ -87,6 +87,8 @@ func runSlice(ctx context.Context, config Config, progress io.Writer) (*Report, 
 	neverTrain := "=--index-training-rows=" + strconv.FormatUint(2*config.PreloadRowCount, 10)
 	config.Cluster.NodeFlags = append([]string{
 		"meta=--query-replicas=1", "gateway=--recall-cpu-share=0", "query" + neverTrain, "flush" + neverTrain,
+		// A production node's limit. The default would divide the machine's memory among the empty nodes too.
+		"query=--memory-limit=58GiB",
 		// These keep the disk use near the size of the rows, and give the shards about as many segments as full ones have.
 		"log=--max-backlog=3GiB", "flush=--gc-grace-period=5s", "flush=--target-segment-count=100",
 	}, config.Cluster.NodeFlags...)
