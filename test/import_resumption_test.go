@@ -56,7 +56,6 @@ func TestRepeatOfAnInterruptedImportUndoesNoTakedown(t *testing.T) {
 		"terminated":           {syscall.SIGTERM, true, `{"row_count": 0, "skipped_row_count": 1}`},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			createSmallCollection(t, cluster.Client, name, 1)
 			// The rows of another client move the heads before the import.
 			insertRows(t, cluster.Client, name, client.Row{Key: "a", Vector: []float32{2}}, client.Row{Key: "a", Vector: []float32{3}})

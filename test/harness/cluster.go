@@ -80,7 +80,8 @@ func getClusterLimit() int {
 // ReserveCores blocks until few enough tests run clusters, and counts t among them until it ends.
 // StartCluster calls it.
 func ReserveCores(t *testing.T) {
-	// A test and its subtests share a slot, so that a second cluster cannot deadlock.
+	// A test and its subtests share a slot, so that a second cluster cannot deadlock. Those subtests must not call t.Parallel, because the
+	// tests that wait here can occupy all of -parallel.
 	for name := t.Name(); name != ""; name = name[:max(0, strings.LastIndex(name, "/"))] {
 		if _, hasSlot := testsWithSlots.Load(name); hasSlot {
 			return
