@@ -51,8 +51,12 @@ func (c *Client) getCollectionID(ctx context.Context, name string, options *writ
 	return c.fetchCollectionID(ctx, name, true, options)
 }
 
-func (c *Client) fetchCollectionID(ctx context.Context, name string, allowStale bool, options *writeOptions) (collectionID string, failure *Error) {
-	var resolved resolvedName
+func (c *Client) fetchCollectionID(ctx context.Context, name string, allowStale bool, options *writeOptions) (string, *Error) {
+	resolved, failure := c.resolveName(ctx, name, allowStale, options)
+	return resolved.collectionID, failure
+}
+
+func (c *Client) resolveName(ctx context.Context, name string, allowStale bool, options *writeOptions) (resolved resolvedName, failure *Error) {
 	failure = c.runCall(ctx, call{
 		retriesDisabled: options.retriesDisabled,
 		isMovable:       true,
@@ -73,5 +77,5 @@ func (c *Client) fetchCollectionID(ctx context.Context, name string, allowStale 
 	if failure == nil {
 		c.collectionIDs.Store(name, resolved)
 	}
-	return resolved.collectionID, failure
+	return resolved, failure
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -60,6 +61,7 @@ func (c *Client) Update(ctx context.Context, collection string, rows []RowUpdate
 // when it is deleted. Each attempt is a new evaluation, and none deletes a row after the call has succeeded.
 // Nor does an attempt of a failed call, once a later DeleteByFilter of the collection has succeeded, or Close has returned nil.
 // With WithRequestID, only a successful resend ends them.
+// If collection is an alias whose target is retired or dropped during the call, the call continues on the new target.
 // Unless ctx has a deadline, the timeout is at least 60 s.
 func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, optionList ...WriteOption) (WriteResult, error) {
 	options := applyWriteOptions(optionList)
@@ -68,17 +70,34 @@ func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, 
 		ctx, cancel = context.WithTimeout(ctx, max(c.timeout, minFilterDeleteTimeout))
 		defer cancel()
 	}
-	request := &veclogv1.DeleteRequest{Collection: collection, Filter: filter, Condition: options.condition, Versions: options.versions, ExpectedId: options.expectedID, RequestId: options.requestID}
-	var failure *Error
-	if request.ExpectedId == "" {
-		if request.ExpectedId, failure = c.fetchCollectionID(ctx, collection, false, &options); failure != nil {
-			return WriteResult{}, failure
-		}
+	if options.expectedID != "" {
+		return c.deleteMatches(ctx, collection, options.expectedID, filter, options)
 	}
-	if failure = c.closeAbandonedDeletes(ctx, collection, request.ExpectedId, &options); failure != nil {
+	var outdatedID string
+	var notFoundErr error
+	for {
+		resolved, failure := c.resolveName(ctx, collection, false, &options)
+		if failure != nil {
+			return WriteResult{}, failure
+		} else if notFoundErr != nil && (resolved.collectionID == outdatedID || resolved.expiry.IsZero()) {
+			return WriteResult{}, notFoundErr
+		}
+		result, err := c.deleteMatches(ctx, collection, resolved.collectionID, filter, options)
+		if !errors.Is(err, ErrNotFound) {
+			return result, err
+		}
+		outdatedID, notFoundErr = resolved.collectionID, err
+	}
+}
+
+// deleteMatches is DeleteByFilter for the collection with collectionID.
+func (c *Client) deleteMatches(ctx context.Context, collection, collectionID, filter string, options writeOptions) (WriteResult, error) {
+	request := &veclogv1.DeleteRequest{Collection: collection, Filter: filter, Condition: options.condition, Versions: options.versions, ExpectedId: collectionID, RequestId: options.requestID}
+	failure := c.closeAbandonedDeletes(ctx, collection, collectionID, &options)
+	if failure != nil {
 		return WriteResult{}, failure
 	}
-	if failure = c.fenceAllAbandonedWrites(ctx, collection, request.ExpectedId, &options); failure != nil {
+	if failure = c.fenceAllAbandonedWrites(ctx, collection, collectionID, &options); failure != nil {
 		return WriteResult{}, failure
 	}
 	running := &filterDelete{}

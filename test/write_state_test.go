@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -87,6 +88,23 @@ func TestRetryKeepsItsOutcomeInEveryStepOfASwitch(t *testing.T) {
 	_, err = c.RunCommand("collection", "promote", "v1", "--force")
 	require.NoError(t, err)
 	insertRows(t, c.Client, "v1", client.Row{Key: "b", Vector: []float32{1, 1}})
+}
+
+func TestDeleteByFilterContinuesOnTheSuccessor(t *testing.T) {
+	t.Parallel()
+	c, ctx := harness.StartCluster(t, smallClusterConfig), harness.NewContext(t)
+	createMirrorSource(t, c.Client, "v1")
+	successor := createMirrorSource(t, c.Client, "v2")
+	for _, name := range []string{"v1", "v2"} {
+		insertRows(t, c.Client, name, buildNumberedRows("key-", 2)...)
+	}
+	setAlias(t, c.Client, "photos", "v1")
+	setWriteMode(t, c.Client, "v1", client.Retired, successor)
+	switchAlias := sync.OnceFunc(func() { setAlias(t, c.Client, "photos", "v2") })
+	result, err := c.Client.DeleteByFilter(ctx, "photos", `key == "key-0"`, client.WithFailureObserver(func(*client.Error) { switchAlias() }))
+	require.NoError(t, err)
+	require.Equal(t, uint64(1), result.DeletedCount)
+	require.Len(t, scanRowsByKey(t, c.Client, "v2"), 1)
 }
 
 func TestNewStandbyAcceptsNoWriteBeforeItsFence(t *testing.T) {

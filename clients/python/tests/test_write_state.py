@@ -35,3 +35,17 @@ def test_writes_continue_through_a_switch(cluster: Cluster, client: veclog.Clien
     assert client.describe_collection(alias).name == target
     assert client.count(alias, consistency="strong").row_count == row_count
     client.delete_alias(alias)
+
+
+def test_deletes_by_filter_continue_through_a_switch(cluster: Cluster, client: veclog.Client, collection: str) -> None:
+    alias, target = f"{collection}-live", f"{collection}-new"
+    assert cluster.run_command("collection", "tombstone-retention", collection, "1h").returncode == 0
+    client.set_alias(alias, collection)
+    client.insert(alias, ["kept", "deleted"], [[1, 2], [3, 4]])
+    with ThreadPoolExecutor() as executor:
+        switch = executor.submit(cluster.run_command, "mirror", alias, target, "--switch-alias", alias)
+        while not switch.done():
+            client.delete(alias, filter='key == "deleted"')
+    assert switch.result().returncode == 0, switch.result().stderr
+    assert client.get(target, ["kept", "deleted"], consistency="strong").keys == ["kept"]
+    client.delete_alias(alias)

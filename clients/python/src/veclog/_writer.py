@@ -214,10 +214,26 @@ class Writer:
         return WriteResult(position, outcome.get_skipped_keys())
 
     async def delete_matches(self, collection: str, filter: str, request_id: str, expected_id: str) -> WriteResult:
-        """Delete by filter. Every attempt is a new evaluation of the same collection, until one has succeeded."""
+        """Delete by filter. If the target of an alias is retired or dropped meanwhile, continue on its new target."""
         self._transport.check_process()
         deadline = time.monotonic() + max(self._timeout, _MIN_FILTER_DELETE_SECONDS)
-        expected_id = expected_id or await self._fetch_collection_id(collection, deadline, allow_stale=False)
+        collection_id = expected_id or await self._fetch_collection_id(collection, deadline, allow_stale=False)
+        while True:
+            try:
+                return await self._delete_matches_by_id(collection, filter, request_id, collection_id, deadline)
+            except NotFoundError:
+                if expected_id:
+                    raise
+                request = api.DescribeCollectionRequest(name=collection)
+                target = await self._transport.call_method("DescribeCollection", request, api.Collection, deadline)
+                if target.name == collection or target.id == collection_id:
+                    raise
+                collection_id = target.id
+
+    async def _delete_matches_by_id(
+        self, collection: str, filter: str, request_id: str, expected_id: str, deadline: float
+    ) -> WriteResult:
+        """Make attempts, each a new evaluation of the collection with expected_id, until one has succeeded."""
         for earlier in self._abandoned_deletes.copy().values():
             if earlier.expected_id == expected_id:
                 earlier.collection = collection
