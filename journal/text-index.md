@@ -22,6 +22,7 @@ Only the alternatives with figures were built.
 | Every score adds its terms in one order, in float32 | Any order | A row has the same bits in a memtable, a file and an analysis of its attributes, so mirrors agree and ties are real |
 | Up to 8,192 rows that the index lacks are analyzed by the search. With more, the node is unavailable | Always wait for the build | Memory pressure can leave small gaps all the time, and a search must not starve behind them |
 | The catalog records that an index has become ready | Each gateway asks the nodes | A restarted gateway would refuse searches while one node rebuilds, although that should cost only time |
+| A move and `/readyz` wait for the text index | Only the shard's load waits, for up to a minute | That was the first version. With a slower build, a drain finished, and every keyword search failed until the build ended. A longer wait in the load would delay vector searches too |
 | `uax29`, `x/text` and `snowballstem` | Bleve's analyzers | The three do the whole job, and add no other module. `uax29` has a fast path for ASCII |
 
 Only the combining marks of Latin, Greek, Cyrillic, Hebrew and Arabic are removed. Removing all nonspacing marks would merge different words of Japanese, Thai and Hindi.

@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -58,6 +59,8 @@ type collectionIndexSet struct {
 	terms   *termindex.Collection
 	// fullPassSlot has an element while a read evaluates a filter that the indexes do not serve.
 	fullPassSlot chan struct{}
+	// textIndex is that of the catalog, or nil.
+	textIndex atomic.Pointer[metapb.TextIndex]
 }
 
 // shardIndexSet is collectionIndexSet for one shard.

@@ -40,6 +40,8 @@ type servedShard struct {
 	isCorrupt atomic.Bool
 	// loadError is nil unless the latest load or handoff failed.
 	loadError atomic.Pointer[error]
+	// builtTextIndexID is the ID of the latest text index that a readiness check has found complete.
+	builtTextIndexID atomic.Uint64
 
 	// mutex guards the fields below and the stores to publishedView, applied and freshTime. Its holder does no I/O, except to
 	// fault in a stored key.

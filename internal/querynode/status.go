@@ -32,7 +32,8 @@ func (n *queryNode) checkShardsLoaded(context.Context) (err error) {
 	if start := n.placementChangeStart.Load(); start != nil && time.Since(*start) >= catchUpTimeout {
 		return errors.New("a change of the placement waits for the disk")
 	}
-	for loader := range n.getAssignment().iterateLoaders() {
+	held := n.getAssignment()
+	for loader := range held.iterateLoaders() {
 		served := loader.shard
 		if err := served.loadError.Load(); err != nil && errors.Is(*err, diskcache.ErrLacksSpace) {
 			// The node has refused the move, and serves its own shards.
@@ -49,9 +50,25 @@ func (n *queryNode) checkShardsLoaded(context.Context) (err error) {
 		}
 		if !isLoaded || !n.isFresh(served) && (served.getLag() > 0 || time.Since(attachTime) < catchUpTimeout) {
 			err = errors.New("a shard is loading")
+		} else if err == nil && served.isRebuildingTextIndex(held[served.id.Collection].indexes) {
+			err = errors.New("a shard is building its text index")
 		}
 	}
 	return err
+}
+
+// isRebuildingTextIndex reports whether the shard has yet to complete a text index that serves searches. A large shard becomes
+// fresh before that, and fails those searches meanwhile. The small gaps that memory pressure leaves later do not count.
+func (s *servedShard) isRebuildingTextIndex(indexes *collectionIndexSet) bool {
+	index := indexes.textIndex.Load()
+	if !index.GetIsReady() || s.builtTextIndexID.Load() == index.Id {
+		return false
+	}
+	if indexes.terms.GetBuiltTextIndexID(s.id.Index, s.applied.Load()) != index.Id {
+		return true
+	}
+	s.builtTextIndexID.Store(index.Id)
+	return false
 }
 
 // waitUntilReady waits until each shard has caught up or has failed to load. checkShardsLoaded decides from then on.

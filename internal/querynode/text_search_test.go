@@ -80,6 +80,16 @@ func TestRowsThatTheTextIndexLacksHaveTheSameScores(t *testing.T) {
 	require.Equal(t, expectedStatistics, readStatistics())
 }
 
+func TestNodeIsNotReadyWhileItRebuildsAReadyTextIndex(t *testing.T) {
+	f, indexID, finishBuild := startTextBuild(t, slices.Repeat([]string{"photo"}, 100))
+	require.NoError(t, f.node.checkShardsLoaded(t.Context()), "no search depends on the index yet")
+	require.NoError(t, f.meta.Catalog.MarkTextIndexReady(t.Context(), f.schema.Id, indexID))
+	f.waitUntil("the node is not ready", func() bool { return f.node.checkShardsLoaded(t.Context()) != nil })
+	require.ErrorContains(t, f.node.checkShardsLoaded(t.Context()), "building its text index")
+	finishBuild()
+	require.NoError(t, f.node.checkShardsLoaded(t.Context()))
+}
+
 func TestKeywordSearchWaitsForALargeBuildAndThenOrdersTiesByKey(t *testing.T) {
 	f, indexID, finishBuild := startTextBuild(t, slices.Repeat([]string{"photo"}, maxAnalyzedRowCount+1))
 	request := &querypb.SearchRequest{Selection: f.selectHeads(testTimeout), Text: &querypb.TextQuery{IndexId: indexID, Words: []string{"photo"}}, TopK: 20}

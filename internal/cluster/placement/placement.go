@@ -75,8 +75,8 @@ type State struct {
 	Indexes map[uint64]*metapb.Index
 	// ReadyShards holds the query replicas that are loaded and fresh. It matters only for moving shards.
 	ReadyShards map[Replica]bool
-	// ShardsWithLists holds those whose node answers searches from the index.
-	ShardsWithLists map[Replica]bool
+	// ShardsWithLists holds those whose node answers searches from the index, and ShardsWithTextIndex those with a complete text index.
+	ShardsWithLists, ShardsWithTextIndex map[Replica]bool
 	// FailedIndexes holds the lists that a node has recently been unable to build.
 	FailedIndexes map[NodeIndex]bool
 	// RefusedShards holds the targets of moves whose shard does not fit their disk, and FullNodes the nodes that have recently refused one.

@@ -166,6 +166,24 @@ func BenchmarkPlanWith100NodesPerRoleAnd4096Shards(b *testing.B) {
 	}
 }
 
+func TestMoveWaitsForTheTextIndexOfItsTargetWhileItsSourceHasOne(t *testing.T) {
+	for _, testCase := range []struct{ sourceHasIndex, targetHasIndex, isComplete bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
+		m := newModel(t, 3, 1, 32)
+		m.runUntilStable()
+		m.addNode(Node{Zone: "0"})
+		m.Placements[1] = Plan(m.State, m.policy)[1]
+		index := slices.IndexFunc(m.Placements[1].Shards, func(shard *metapb.ShardPlacement) bool { return shard.QueryMove != nil })
+		move := m.Placements[1].Shards[index].QueryMove
+		source, target := Replica{1, uint32(index), move.Source}, Replica{1, uint32(index), move.Target}
+		m.ReadyShards = map[Replica]bool{source: true, target: true}
+		m.ShardsWithTextIndex = map[Replica]bool{source: testCase.sourceHasIndex, target: testCase.targetHasIndex}
+		if next := Plan(m.State, m.policy)[1]; next != nil {
+			m.Placements[1] = next
+		}
+		require.Equal(t, testCase.isComplete, slices.Contains(m.Placements[1].Shards[index].QueryNodes, target.Node), testCase)
+	}
+}
+
 func TestMoveToANodeThatCannotBuildListsBlocksNothing(t *testing.T) {
 	m := newModel(t, 3, 1, 32)
 	m.runUntilStable()

@@ -44,7 +44,8 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 			if shard.QueryMove != nil {
 				advanceQueryMove(shard, sets[index], func(name string) bool {
 					replica, source := Replica{draft.collectionID, uint32(index), name}, Replica{draft.collectionID, uint32(index), shard.QueryMove.Source}
-					return state.ReadyShards[replica] && (state.ShardsWithLists[replica] || !state.ShardsWithLists[source])
+					losesIndex := func(hasIndex map[Replica]bool) bool { return hasIndex[source] && !hasIndex[replica] }
+					return state.ReadyShards[replica] && !losesIndex(state.ShardsWithLists) && !losesIndex(state.ShardsWithTextIndex)
 				})
 			}
 			for _, node := range nodes.getNodes(applyMove(shard.QueryNodes, shard.QueryMove)) {
