@@ -51,3 +51,38 @@ the largest entries were system calls and scheduling for 20,000 unary calls a se
 The checker's 24 bytes a key would be 48 GB at 2 billion rows. Preloaded rows are instead a pure function of the key.
 Exactness is checked with planted rows at squared distances of 0.0001 to 0.01 from a query that belongs to no cluster,
 so the true top 10 is known without a scan.
+
+## Details of the method
+
+These complete [the manual's summary](../docs/benchmarks.md#method).
+
+- **Apply latency** runs from a record's commit to a query replica's confirmation that it has applied the record. The log leader reads
+  both times, so the figure includes one network trip more than the replica's delay. A subscription that is catching up is not sampled.
+- **The generator** makes its heap resident before a trial, which takes up to 1/16 of the memory. While it writes to a temporary
+  cluster it uses half of the cores, and at least 16, unless `GOMAXPROCS` is set. Its own pauses count as latency.
+- **Rates** divide by the time to the last response, or by `--duration` if that is longer.
+
+A short closed-loop run gives a first estimate. Then `--trials` open-loop trials share `--duration` (four of 12 s), stepping
+until the limit is bracketed and then bisecting; up to four more follow while the bounds are over 25% apart. Each `ceiling` trial has a new cluster. The report is that of the fastest
+sustained trial; `trials` lists all of them, so it shows the resolution. A trial is sustained if:
+
+- nothing is refused, fails or stays unsent;
+- findable p99 and search p99 are within `--latency-limit` (1 s);
+- the median latency grows by at most 20 ms per second, not counting the longer scan of a collection that grows;
+- a flush at the end takes at most half a seal interval.
+
+`preload` needs no memory per key. It plants 10 known nearest neighbors for each of 100 queries, spread over the key
+range. `verify` checks the count, 100,000 random keys and 20 of those queries (`--planted-searches`), and reports the latency of a lone search.
+All parts and `verify` need the same `--rows`, `--seed` and collection flags. A part can be repeated safely.
+
+| Field | Meaning |
+|---|---|
+| `acknowledged_rows_per_s`, `searches_per_s` | Achieved rates, without the probes; `offered_*` are the scheduled ones |
+| `ack_*`, `findable_*`, `search_*`, `apply_*` | `p50_ms`, `p90_ms`, `p99_ms`, `p999_ms`, `max_ms` and `count` |
+| `recall`, `recent_recall`, `min_window_recall` | Recall of all sampled searches; of neighbors under 10 s old; in the worst 10 s |
+| `search_kinds` | For each kind of search: the latency of the completed ones, the failures, and the recall |
+| `refused_row_count`, `unknown_row_count`, `unsent_row_count` | Rows refused, in every attempt; with an unknown outcome; never sent |
+| `failed_write_count`, `failed_search_count`, `findable_miss_count` | Requests and probes that failed after their retries |
+| `query_bytes_per_row` | The query nodes' anonymous memory per row and replica |
+| `server_cpu_seconds`, `handoff_count`, `roles` | Sums over the nodes. With `--address` they need `--admin-address`, like `apply_*` |
+| `machine` | The whole machine's CPU and disk use, including stolen CPU time |

@@ -54,3 +54,11 @@ The logs are frozen first; otherwise the groups that still have a quorum would a
 A minority survivor's uncommitted entries usually are acknowledged writes, so they are kept. The exception is a survivor
 whose applied position is below the checkpoint: its entries may belong to a deposed leader, and could put an old write after
 a newer, flushed one.
+
+## Limits of the disk check
+
+A node keeps its two newest quarantined WALs, and any other that alone holds committed entries of one of its groups.
+A node waits `--peer-grace-period` for a peer that is down, and repeats the check when the peer returns. If it fails then, the node exits, and its next start quarantines the WAL.
+
+If more disks fail than the fault model allows, a position can still be assigned again. A subscriber therefore names the Raft entry that it consumed last, and a replica that lacks it ends the subscription.
+The query or flush node then logs an error, discards its unsealed rows and reads the log again. A leader whose log ends before a checkpoint that it knows refuses the shard's writes.

@@ -96,3 +96,10 @@ Longest delays in milliseconds, over three runs each, on different VMs. No reque
 |---|---|---|---|---|
 | b27089b | 93-105 / 612-658 | 32-45 / 336-376 | 107-112 / 128-146 | 26-115 |
 | fa17d3c | 85-102 / 586-612 | 34-45 / 359-367 | 114-137 / 123-144 | 14-43 |
+
+## Timeouts of rare cases
+
+- A node with a worker that has been blocked for 10 s, as in a hung disk read, answers no probe until the worker continues.
+- If a leader fails during a replica move, the election can take 2 s more, until pre-votes have told the others that the move's step is committed.
+- A leader that has not reached the target of a move for 3 s transfers its group to a voter that does, until the target votes.
+- If a leader's disk hangs while it reaches only one follower, that follower campaigns after 2 s.

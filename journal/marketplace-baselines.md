@@ -153,3 +153,17 @@ These ran on a **heavily loaded** Zen 5 machine, so trust the counts and the rat
 | Recall, top 10 | 0.984; 0.989; 0.990 | 0.985; 0.988; 0.987 | | 0.95 |
 
 The cores include the application of 8,000 rows/s on two replicas. Recall is still far above its target, because the calibration keeps the share of poor queries under 1%. Real embeddings were not run on this machine.
+
+## The workload's defaults
+
+| Part | Default |
+|---|---|
+| Vectors | float16, in shoots of 1 to 2,048 near-duplicates. Half of the queries are further photos of a shoot |
+| Attributes | Those of `production`, one of 100 categories that depend on the vector, 40 keywords, a contributor and a date. The last three are independent of the vector. Keywords and contributors each follow a Zipf distribution with exponent 1 over 200,000 values |
+| Filters | Half of the searches have one. A third of those are a list of categories and a third a range of dates, which pass 50%, 10% or 1% of the rows. The others are one or two keywords from the rows' distribution |
+| Hits | 10, and 60 for a tenth of the searches |
+| New topic | A quarter of the new rows and of the held-out queries. With `--vectors`, it is the most remote of eight k-means clusters, which the preload lacks |
+
+With `--filter-costs`, a phase sends no load and instead measures the CPU time of one kind of call at a time, from eight callers. Its cells are a search by each kind of filter at selectivities from 50% to 0.0001%,
+and then a count, a scan and a delete by a contributor, a keyword or a date range with about 1,000 matches. Every answer is checked. The times include the nodes' idle use, which the report states.
+The first cell of an attribute can include the build of its terms. `--profile-dir` profiles each cell.

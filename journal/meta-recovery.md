@@ -88,3 +88,9 @@ Take the named meta nodes and a gateway, out of reach of every node that has hea
 They receive exactly the messages of a cluster in which the other nodes are dead and no rebuild has happened. That cluster must accept changes, because it has a meta quorum, and `veclog recover` must work with one log node.
 They therefore accept them here too. Only a witness that both sides need could separate the two cases, and the declaration exists to continue without the named ones. The manual states this as its meaning.
 The flush nodes' comparison of the manifests stays for this case, in which it saves the segments.
+
+## Generations in brief
+
+A [recovery](../docs/operating.md#a-lost-zone-or-node) creates a new etcd cluster whose revisions, owner epochs and manifest versions start far beyond the lost ones. Its first revision is its **generation**.
+A process that sees a later generation restarts, one that sees an earlier generation ignores it, and a member of an earlier generation rejoins.
+The log nodes store a generation before it is installed. After their start, a meta election or a lack of a quorum, gateways and flush nodes act on the meta nodes' answers only once the log nodes have reported no later generation.

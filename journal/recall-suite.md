@@ -158,3 +158,15 @@ The planned cell that [missed on 8 pairs](search-plan.md) had a recall of 0.995 
 | `shoots/fresh/excluding/top-100` | 0.988 | 1.000 | 0.0% | 1.000 | 100503 | 4.12 | 864 | 1.63 |
 | `shoots/fresh/grouped/top-10` | 0.965 | 1.000 | 0.0% | 1.000 | 204148 | 5.90 | 3095 | 2.64 |
 | `shoots/fresh/grouped/top-100` | 0.996 | 1.000 | 0.0% | 1.000 | 308349 | 2.02 | 35350 | 2.66 |
+
+## Names of cells
+
+`--cells` selects cells by a regular expression.
+The suite's CPU times include the cluster's own measurement, unless you pass `--measurement-timeout 0 --node-flag gateway=--recall-cpu-share=0`.
+
+| Part of a cell's name | Values |
+|---|---|
+| Data set | `clustered`: 300 separate topics. `shoots`: runs of 1 to 2,048 near-duplicates, as with `--photo-shoots`. `keywords`: those with 40 keywords a row. `real`: `--vectors`, which also sets the others' dimension (384) |
+| Queries | `held-out`. `near`: further photos of stored shoots. `text`: the short texts of `NAME-text-queries.EXT` beside `--vectors`. `fresh`: among 2% more rows, of a new topic or new shoots, that follow the training |
+| Search | `unfiltered`, `all-passing`, `uncorrelated-1%`; `correlated-10%` and `correlated-2%` on a category; `excluding` the query's own category; `grouped` by topic, shoot or region. `keywords` has only `keyword-10%` to `keyword-0.01%`, and `two-keywords-1%` |
+| `top_k` | `top-10`, `top-100` |

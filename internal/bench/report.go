@@ -11,7 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 )
 
-// Report is the result of a workload. docs/benchmarks.md defines the main fields.
+// Report is the result of a workload. docs/benchmarks.md describes how its figures are measured.
 type Report struct {
 	Workload string `json:"workload"`
 	// Phase holds the flags of a phase of the production workload.

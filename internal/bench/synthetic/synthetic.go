@@ -1,5 +1,14 @@
 // Package synthetic generates unit vectors that are about as hard to search as image embeddings. Rows fall into a
-// few overlapping topics, and the variance within a topic follows a power law. docs/benchmarks.md has the formula.
+// few overlapping topics, and the variance within a topic follows a power law.
+//
+// Component j of a row of dimension d starts as
+//
+//	(1.15 mean[j] + sqrt(0.2) topic[j]) / sqrt(d) + exp(0.15 scale) sqrt(weight[j]) noise[j]
+//
+// mean (one per seed), topic (one per topic), and scale and noise (one per row) are standard normal values from SplitMix64.
+// weight[j] is (3 + r)^-1.5, scaled to a sum of 0.8, where r is the index of j in the topic's random order of the components.
+// The row then goes through a Walsh-Hadamard transform, in blocks of 256 and of smaller powers of two for the rest, and is
+// normalized. Queries have their own random streams.
 package synthetic
 
 import (

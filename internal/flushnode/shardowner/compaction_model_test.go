@@ -98,7 +98,7 @@ type modelResult struct {
 	// peakRatio is the highest rate of merged bytes over a seal interval, relative to the rate of sealed bytes.
 	peakRatio       float64
 	maxSegmentCount int
-	// maxExcessCount is the most by which a shard's segment count exceeded the bound in docs/design.md.
+	// maxExcessCount is the most by which a shard's segment count exceeded the bound in docs/formats/manifest.md.
 	maxExcessCount int
 	// spaceRatio is the highest ratio of a shard's stored rows to its live rows.
 	spaceRatio float64

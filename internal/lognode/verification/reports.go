@@ -3,7 +3,20 @@
 // The disk check cannot prove that a disk is complete after a crash: the only peer that saw its last writes may be absent, may
 // have crashed before it stored their sync counter, or, as a follower, may never have received it. A Verifier therefore
 // compares each replica with the logs of the other voters. An Excluder records when a failed peer's log is not needed for
-// that. Both perform I/O only through Operations. docs/design.md describes the protocol.
+// that. Both perform I/O only through Operations. docs/design.md gives the failure history that the protocol prevents.
+//
+// Exclusions follow these rules:
+//
+//   - A node excludes a peer for a group once the group's other voters have stored every entry that the two may have
+//     committed. After a restart, neither waits for the other's report.
+//   - The two exchange no Raft message until the exclusion is removed from the metadata or, without meta nodes, revoked on
+//     both and on the other voters. Two followers could still commit through their leader. While another voter is unavailable
+//     to a follower, the leader therefore counts that follower's copy of an entry only once its own copy is durable.
+//   - Without a quorum of meta nodes, a node stores its exclusion on the other log nodes after witnessedExclusionDelay. Only
+//     its own next start looks for the exclusion there.
+//   - Revocations accompany Raft messages and reports, so a replica that joins later, or whose disk has lost a revocation,
+//     stores them before it votes. A voter that was removed from the group can lack a revocation. A restarted node therefore
+//     relies on an exclusion only if another voter has reported, and every reporting voter still has a replica of the group.
 package verification
 
 import (

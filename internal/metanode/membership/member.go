@@ -4,6 +4,22 @@
 // single-member cluster. Every other node joins as a learner and votes once it has caught up. So does a
 // node whose disk is empty, old or corrupt: it takes a new member ID, because Raft relies on the votes and
 // entries that the old ID acknowledged.
+//
+// A starting member passes three checks:
+//
+//  1. Before it starts etcd, its log and database must match their checksums, and no peer may have recorded a higher counter
+//     for its disk. Otherwise it rejoins as a learner.
+//  2. Before it votes, the other members must have a quorum, or too few peers may be unresponsive to have formed a quorum with
+//     it. It also suffices that all peers answer except those that are recorded as absent, because a quorum had continued
+//     without them for 1 s. An only voter awaits all of its --meta-endpoints. Until there is a quorum, a member with a
+//     shorter log exchanges Raft messages only with the members that have the longest.
+//  3. Before it serves, it must have skipped no entry, and another voter must report the same hash of the database. The same
+//     check follows a leader's snapshot.
+//
+// An old copy of a disk can hold an outdated record of a peer's absence. A member therefore sends the returned peer no Raft
+// message until enough other voters have stored a later counter of the member's disk, by which they would detect that copy.
+// For the first 10 minutes of an absence, the record is a lease of 15 s. No copy can use an expired lease, so the peer can
+// then return without those voters.
 package membership
 
 import (
