@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -360,6 +361,12 @@ func startFormerMetaNodesAlone(t *testing.T) (_ metaCluster, created *harness.Co
 	// The object store then has a catalog of the new generation.
 	cluster.createUnflushedCollection("flushed").Flush()
 	cluster.KillNodes()
+	// They start without meta-0 only before their leases of its absence expire, however long the steps above have taken.
+	for _, name := range []string{"meta-1", "meta-2"} {
+		if leases := cluster.readMemberState(name)["absence_leases"]; leases != nil {
+			cluster.setMemberStateField(name, "absence_leases", regexp.MustCompile(`("expiry_time_ns":\s*)\d+`).ReplaceAll(leases, []byte("${1}9000000000000000000")))
+		}
+	}
 	cluster.StartNodes("meta-1", "meta-2")
 	return cluster, created
 }
