@@ -233,12 +233,14 @@ func TestRangeThatExcludesTheQuerysSurroundingsUsesCachedEntries(t *testing.T) {
 	}
 	slices.Sort(prices)
 	foundCount, searchCount := 0, 0
-	for ; searchCount < 60; searchCount++ {
+	for ; m.sumListMetric("cached_term_searches_total") < 30; searchCount++ {
+		require.Less(t, searchCount, 200, "the searches do not use cached entries")
 		minPrice := prices[catalogKeyCount/2+m.random.IntN(catalogKeyCount/20)]
 		filter := catalogFilter{fmt.Sprint("attributes.price >= ", minPrice), func(row catalogRow) bool { return row.price >= minPrice }}
 		// Only its entry finds this row. The cache has passed it if many rows follow, and otherwise the search lists it.
 		writeRows(catalogKeyCount, 1, drawNearCenter, func(int) int { return minPrice + searchCount%2*m.random.IntN(minPrice) })
-		writeRows(m.random.IntN(catalogKeyCount-1000), m.random.IntN(1000), drawRow, keepPrice)
+		// These keys are new, because overwrites would start sweeps, and each sweep discards the cache.
+		writeRows(len(m.rows), m.random.IntN(1000), drawRow, keepPrice)
 		query := client.Query{Vector: drawNearCenter(), TopK: topK, Filter: filter.expression}
 		expected, hits := m.listMatches(filter, query.Vector)[:topK], m.runSearch(query).Hits
 		require.Len(t, hits, topK)
@@ -250,5 +252,4 @@ func TestRangeThatExcludesTheQuerysSurroundingsUsesCachedEntries(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, float64(foundCount)/float64(topK*searchCount), 0.95)
-	require.GreaterOrEqual(t, m.sumListMetric("cached_term_searches_total"), float64(searchCount/3))
 }

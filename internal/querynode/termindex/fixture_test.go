@@ -249,6 +249,8 @@ func (f *fixture) saveState() {
 	for _, s := range f.shards {
 		f.sealShard(s, false)
 	}
+	// Deferred rows would otherwise start a memtable during the first maintenance, which is then too young to be flushed.
+	f.waitUntilIdle()
 	for range 3 {
 		f.collection.maintainColumns(time.Now().Add(maxMemtableAge))
 		f.waitUntilIdle()
