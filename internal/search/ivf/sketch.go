@@ -22,6 +22,8 @@ const (
 	excessSlope = 2
 	// An unrelated tail rarely has a cosine of significantErrorCount errors of a sketch.
 	significantErrorCount = 3.5
+	// The estimate for a tail of more than maxShrunkTailRatio times the usual limit is never shrunk.
+	maxShrunkTailRatio = 3
 	// Hardly any row like those of the training has a tail of minDriftedTailRatio times their usual limit.
 	minDriftedTailRatio = 1.2
 )
@@ -132,12 +134,13 @@ func (t *tailEstimator) setErrorModel(book *Codebook, usualSquaredNorm, squaredN
 // tail that is more parallel than the scan assumes, such as that of a near-duplicate.
 func (t *tailEstimator) computeCorrection(k *kernel, sketch []byte) float64 {
 	cosine := float64((t.maxAgreement - float64(2*k.sumDifferences(sketch, &t.levels))) * t.cosineUnit)
-	if cosine < t.significantCosine {
+	norm := expandBfloat16(binary.LittleEndian.Uint16(sketch))
+	// The tails of two new topics can lie in one subspace, so a long tail is not assumed to be unrelated.
+	if cosine < t.significantCosine && norm <= maxShrunkTailRatio*t.bound.usualNorm {
 		cosine = float64(cosine*t.shrinkage) + t.shrunkMargin
 	} else {
 		cosine += t.cosineMargin
 	}
-	norm := expandBfloat16(binary.LittleEndian.Uint16(sketch))
 	if correction := float64(t.bound.computeBound(norm)) - float64(t.parallelWeight*float64(norm)*cosine); correction > 0 || t.cosineMargin > 0 {
 		return correction
 	}
