@@ -22,3 +22,14 @@ A sync for each such token was rejected: sessions keep them for good, and aliase
 
 A scope is checked against the name in the request, before any lookup. Checking the resolved collection would let a switch silently widen or break a key, and would tell a
 caller which other names exist. A request type without a collection is denied, so a new call is safe by default. The scope is a third field of the key's line, which a00c133 refuses rather than ignores.
+
+## The full contract
+
+- Calls that start after `SetAlias` succeeds use the new target or fail. While a gateway is unreachable, a switch takes a few seconds and needs all log nodes but one; after an error, repeat it. Resolving an alias needs two log nodes or the meta nodes.
+- No gateway resolves an alias to its former target once one has used the new one. The clients cache the target for 100 ms, so their writes can still reach the former one until `SetAlias` returns.
+- Completing a switch or a deletion needs the meta quorum: if that is lost during the call, or within 20 s after the call has failed, calls through the alias fail retryably until it is back.
+- `expected_id` selects the current target, or any of the last 64 that still exists. The clients send it, so that a retry reaches the same collection.
+  A plain caller that sends it keeps writing to that target after a switch, so describe the alias again before each new call.
+- If the API key covers the alias but not the former target, a write to that target changes nothing. It succeeds if all of its rows had already committed, and otherwise fails with 403, or 404 for a `producer`.
+- A read ignores the tokens of other targets, so it sees its own writes only in the collection that it reads.
+- A target cannot be dropped until its aliases are switched or deleted.

@@ -99,3 +99,10 @@ fingerprints only the files up to the last written row, so correcting the file t
 
 Exporting 100 rows from 1,024 shards took 21.9 s on a gateway with `--max-in-flight-bytes 16MiB`. Each stream reserved 12 MiB, so one ran at a time and
 the others were refused and backed off. A stream now reserves no more than its shard's row count can fill: 0.4 s (single runs).
+
+## Unfinished exports
+
+A directory holds `_temporary` until the export is complete, and then `_SUCCESS` and a marker that counts the parts. Import refuses it while it is unfinished, or if a part is missing or added.
+A new export replaces an unfinished one that has been inactive for 10 s, and on S3 aborts its uploads. A lifecycle rule has to remove other incomplete uploads.
+
+Every export has checksums, except uncompressed JSON Lines. Import verifies them before it writes the rows that they cover.

@@ -131,3 +131,7 @@ shared, loaded machine.
 | etcd file, MB | 9.7 | 19.4 | 29.3 | 31.1 |
 
 etcd keeps up to two minutes of history. Its file stopped growing at that point, so only the last 37 s show it level.
+
+## Beside a corrupt segment
+
+Query nodes that cannot load the shard fail `/readyz`, but serve other collections. The shard's other segments are still purged, but keep the keys of deleted rows.

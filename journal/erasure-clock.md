@@ -36,3 +36,11 @@ The bound includes the rewrite of the shard, whose duration is not known in adva
 
 `TestFlushNodeWhoseWallClockIsBehindKeepsTheErasureDeadline`, `TestStartingFlushNodeTakesTheErasureClockOfARunningOne` and `TestStatusReportsAMissedErasureDeadline` use real processes, with a stored record that imitates another machine.
 The package `erasureclock` is tested with simulated clocks that differ by up to a year. No test has changed a real machine's clock.
+
+## Short extensions of the bound
+
+- A drop that `recover` has fenced keeps its rows until the recovery is completed, or its snapshot is deleted.
+- A restored shard whose deadline the source does not record is purged at once.
+- A log node that was stopped removes rows from its WAL soon after its next start.
+- The hourly sweep of a versioned bucket is rarer if many delete markers never expire.
+- Codebooks hold no keys, and each centroid averages at least four vectors.

@@ -33,3 +33,12 @@ Five first guesses were wrong, and were found by reasoning:
 - A gateway that was neither replaced nor drained is never retired.
 
 The tests are in `test/gateway_retirement_test.go` and `test/retired_gateway_faults_test.go`. An append request grows by about 15 bytes.
+
+## What an operator sees
+
+A killed gateway looks like one that serves in a partition. Until it restarts or is replaced or drained, it delays alias switches and the reuse of a dropped name, and blocks a recovery, or a restore into an empty collection.
+The log nodes then end its writes and reads, and its record (`NAME~ID` after a replacement) is deleted after 6 s. If it still runs, it serves again once it reaches the meta nodes and its name is free.
+That needs every log node with replicas. While one is down, run `veclog drain NAME --stopped` once you know that the gateway has ended.
+
+A killed log node that was replaced at another address is also listed as `NAME~ID`, and a drained one stays listed, until the other log nodes have answered once. Beside an absent gateway, an alias switch fails while two listed log nodes are absent.
+Predecessors whose volumes moved count as one.

@@ -61,3 +61,8 @@ It still failed on two busy cores: the creation took 35 s, and the busy nodes re
 | **Judge the shard as if it had started on its usable nodes**, for 10 s plus 10 ms a shard | Chosen. A node is unusable if it neither answers nor holds a lease, or cannot load |
 
 A node's own fault is still a warning. A machine so starved that the meta nodes miss the status call's second still shows "Failing", and then has failed.
+
+## What readiness means
+
+A log or meta node is ready as a caught-up voter, and a query node once it has loaded its shards, with their logs and text indexes. A node whose disk hangs is not ready, nor is a log node that lacks space for entries or cannot reach one of its leaders,
+a flush node that cannot reach the object store, or a drained gateway.

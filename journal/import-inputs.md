@@ -65,3 +65,39 @@ A file of 10 rows takes 0.06 s of CPU with both, in 15 runs. Its wall time rose 
 | Vectors as bytes | `--vector-bytes` names their type, and the error without it says so | Guessing from the length: float16 and bfloat16 have the same one, and so has a `uint8` vector of twice the dimension |
 
 A `day=1_$folder$` marker also counted as a partition value, which would have made the column text.
+
+## Rules for unusual inputs
+
+| Type | Attribute |
+|---|---|
+| Null, NaN (also in JSON), NumPy's NaT | Absent, or null in a list |
+| Integer, decimal | A number. Integers are exact up to 64 bits |
+| float32, float16 | The shortest decimal that identifies the value, so 0.7 stays 0.7 |
+| Timestamp | `2024-03-01T10:00:00.000000000Z`, always in UTC. One without a zone is taken as UTC |
+| Date, time of day, UUID | Its usual text |
+| Duration, interval without months | A number of seconds |
+| List, struct, map, JSON | A list or nested object |
+| Any other, such as binary or a pandas period | Refused. Skip the column with `--ignore-columns` |
+
+A named pandas or Dask index is a column. An unnamed one is ignored, unless `--key-column __index_level_0__` (for Dask, `__null_dask_index__`) selects it.
+
+Import takes any number of files, directories and globs (`*`, `[0-9]`, `[!a]`, and `**` for any depth), and treats them as one file in
+that order. It decodes eight files at a time, and fails if a file changes while it runs.
+
+An `s3://` URL takes the credentials and parameters of an [object store](../docs/operating.md#object-stores). `$TMPDIR` needs room for
+eight objects, and for standard input in any format but JSON Lines.
+
+### Directories and partitions
+
+A directory is read recursively, in natural order (`part-9` before `part-10`), and its files must have one extension.
+Import skips names that start with `.` or `_`, and metadata such as `README.md`. It refuses input that may hold rows that you do not expect:
+
+- any part of a table with deleted rows, such as Iceberg or Delta Lake;
+- the output of an unfinished job, which holds `_temporary`;
+- a file of a Spark stream that `_spark_metadata` does not list, unless you pass that file by name.
+
+A directory named `NAME=VALUE` adds that column to the rows below it, also when one file is imported alone. A column in the file takes precedence.
+The column gets its declared type, or else the type that a stored row has. A new column holds numbers or booleans if all directories of its level do, and otherwise text, so `zip=01234` keeps its zero.
+A value of another type is refused, and so is a time without a zone, unless pandas wrote it.
+
+If a plain directory is between `NAME=VALUE` and the input, as in `date=2026-01-01/backup/photos.parquet`, import names the added column, and `--ignore-columns` skips it. An export gains no such column.

@@ -62,3 +62,8 @@ A node waits `--peer-grace-period` for a peer that is down, and repeats the chec
 
 If more disks fail than the fault model allows, a position can still be assigned again. A subscriber therefore names the Raft entry that it consumed last, and a replica that lacks it ends the subscription.
 The query or flush node then logs an error, discards its unsealed rows and reads the log again. A leader whose log ends before a checkpoint that it knows refuses the shard's writes.
+
+## Two processes with one name
+
+An earlier process that restarts beside its successor creates the file `replaced` and stays idle, also after later restarts. If the successor was a mistake, the operator stops it and deletes the file.
+An earlier process that has never reached its successor replaces it while the successor is down, so the manual says to delete the earlier directory.

@@ -37,3 +37,7 @@ Limit: if every peer with a newer counter stays down for the 5 s grace period, a
 peers would make one dead meta node block the restart of another. Running nodes then detect the revision regression.
 
 Both limits were later shown to lose data: see [old disks](bugs/meta-disk-rollback.md) and [corrupt databases](bugs/meta-corrupt-database.md).
+
+## A corrupt database in a running node
+
+A running meta node that finds its database corrupt refuses clients, and rejoins once the others have a quorum without it. Until then it votes but is not ready: start the stopped meta node, or add a third.

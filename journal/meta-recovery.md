@@ -94,3 +94,7 @@ The flush nodes' comparison of the manifests stays for this case, in which it sa
 A [recovery](../docs/operating.md#a-lost-zone-or-node) creates a new etcd cluster whose revisions, owner epochs and manifest versions start far beyond the lost ones. Its first revision is its **generation**.
 A process that sees a later generation restarts, one that sees an earlier generation ignores it, and a member of an earlier generation rejoins.
 The log nodes store a generation before it is installed. After their start, a meta election or a lack of a quorum, gateways and flush nodes act on the meta nodes' answers only once the log nodes have reported no later generation.
+
+## While all log nodes are down
+
+After its start or a meta failover, a gateway refuses to describe or change collections until one log node answers. `status` and `drain` work.

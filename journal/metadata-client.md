@@ -66,3 +66,7 @@ start revision. Our client had to have ended the watch:
 With 12 instrumented test processes on 2 cores, `GOMAXPROCS=32` and etcd on tmpfs, step 3 occurred in 6 of 365 runs, and one of those
 failed by repeating the first manifest. Holding the first answer in an interceptor reproduces it directly. In production the effect was one
 needless listing and some retried calls, just after bootstrap. A late answer now cancels nothing, and the test again allows no repeat.
+
+## Calls without meta nodes
+
+Listings and `DescribeIndex` need the meta nodes. Without them, `DescribeCollection` answers only for a collection that the gateway knows and that its log confirms.

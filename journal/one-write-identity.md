@@ -47,3 +47,19 @@ New tickets therefore hold an ID that no collection has. Such a gateway ignores 
 - A plain caller whose API key covers only an alias gets 403 for a call that was in flight at a switch, instead of a new ticket.
 - A write without a ticket that waited in a paused gateway for over 5 minutes is a new write again. The deleted detector had covered this one delay, and no link or proxy.
 - A delete by filter with a `request_id` takes one more commit than before, for the binding.
+
+## Details of the write calls
+
+`skipped_keys` has one element for each skipped row, in request order, and `shard_positions` omits a shard whose rows were all skipped. `position` also covers the
+state that caused a skip, and the writes that removed a filter's match first. Reusing the `request_id` of a snapshot or restore for another request is invalid while its result exists.
+
+`WriteStream` carries many independent writes at a lower cost for each, and answers them in any order. The gateway accepts it with an empty response. After `is_draining`, close your side within a second. If the stream breaks, the writes without a result may still commit.
+
+`CloseProducer` frees a [producer's](../docs/integrating.md#producers) retry entries, and rejects its late attempts. `NOT_FOUND` for an `expected_id` also means that no attempt can commit.
+It works in an alias's former target that the API key does not cover, as long as the alias exists.
+
+A close takes a commit in every log group, and so does a write whose `lowest_pending_sequence` is above 1. Set `has_no_abandoned_writes` to save that while no earlier write has an unknown outcome.
+If a group misses that commit for 2 s, or half of the remaining timeout, the write fails with `UNAVAILABLE` and `is_fence_missing`, although its rows are durable at `position`.
+
+A write fails with `FAILED_PRECONDITION` if a `producer` retried a write that is too old to deduplicate, or reused a sequence for other rows; the error then lists the unwritten rows.
+It also does if its ticket has expired, if a filter failed after its delete may have removed rows, or if an update or condition became invalid after an earlier attempt had written some shards.

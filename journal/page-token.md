@@ -72,3 +72,12 @@ The simpler rule stays. Recall was 0.977-0.990 for the top 10 and the grouped se
 - After too many rejections, a filter that needs the interpreter reads every vector, as does a grouped search whose full groups no signature excludes. Prefiltered lists read only attributes.
   That was not measured with vectors that exceed the memory, where it should be slower than before.
 - A deep page still searches for `offset + top_k` hits, and its token grows with them.
+
+## Properties of a token
+
+A token belongs to its collection, `vector` or `key`, `filter`, `max_distance` and grouping, and is invalid with any other. Keep the query vector between pages, because an embedding model may not repeat it exactly.
+After an alias switch, start again from the first page, or send `expected_id`.
+
+A returned hit counts towards its group's `group_size` on all later pages, even after its row is deleted. The token grows by 11 characters for each hit, or 22 with `group_by`; `veclog batch-search` reads one that is too long for a command line.
+
+With an index, the pages together meet the recall target. A neighbor that one page missed appears on a later one, so distances ascend only within a page.

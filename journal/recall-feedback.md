@@ -96,3 +96,17 @@ No answer was exact. The machine was too busy to compare CPU times.
 - **Rows under 10 s old** had 0.93 in [one trial](system-peers.md#searches-beside-writes), which was 119 of 128 neighbors beside an overall 0.959. With text embeddings, 2,136 neighbors that were about 2 s old had 0.971, and older ones 0.977.
 - **Queries of a topic without an extension** had 0.917 on 3 million rows in shoots. On 200,000 such rows, 362a797c had 0.970 and this change 0.982. The larger size was not run.
   Under `dot`, such queries did miss, with 0.939, which the stricter rescoring raised to 0.985.
+
+## Figures for users
+
+Gateways repeat a sample of your searches exactly, and `veclog index describe` reports the last hour's recall for each kind of search.
+Searches for stored rows stand in until there are enough samples. This takes 3% of a core on each query node (`--recall-cpu-share`).
+
+If a kind of search misses its target on average, the gateway raises the effort of those searches, up to an exact search. It lowers the effort again once the miss is gone.
+A recall that is 0.07 too low takes about 40 samples to notice, and one that is 0.01 too low about 300. Up to 64 samples share an exact search, so that can take hours on large nodes.
+
+Some searches keep their recall but cost more:
+
+- A query from a topic that the training has not seen costs 10 to 25 times as much, until the topic has some thousand rows and the index [absorbs it](../docs/design.md#training). Searches can queue meanwhile.
+- Under `dot`, a target of 0.99 costs more than under the other metrics: about 1.5 times the lists and 3.5 times the exact distances.
+- A lone `exact` search takes about four times as long as in a collection without an index.

@@ -43,3 +43,7 @@ Starting an empty node under the lost name keeps them.
 
 `TestRecoveryDiscardsTheTailOfADeposedLeaderBesideAnOldDisk` and `TestRecoveryKeepsTheTailOfALoneSurvivorThatHoldsTheCheckpointEntry` run the real log, flush owner and plan in the simulation, with 100 seeds each.
 The first fails if every log matches, and the second if the manifest has no entry. Every simulated recovery now also checks that its source holds the flushed writes. `TestDeposedLeaderUndoesNoCompactedDelete` was expected to fail, and passes.
+
+## The rule in brief
+
+No kept write undoes a flushed one, because a log's uncommitted records are kept only if it holds the Raft entry of the checkpoint. A checkpoint from before feature version 5 names no entry, so a log that has not applied it gives no records.

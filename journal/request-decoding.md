@@ -55,3 +55,10 @@ their decoding only stops early at the 64 MiB limit.
 A shard detects the same ID with other rows only if both requests touch it; two single-row requests share a shard once in 256 times.
 Sending every ID to one home shard first would double the latency. Each gateway instead remembers its last 65,536 IDs with their
 payload hashes, which catches the common mistake of a constant ID. A missed reuse loses nothing: the new rows are written.
+
+## Limits that few callers reach
+
+- All lists of a request, such as `remove` and `positions`, may hold 2,560,000 strings.
+- The transfer of a request or response may take 2 minutes, or 20 s without progress.
+- A search's skipped hits count towards the 64 MiB of a response, and so do the stored rows that an update reads from one shard.
+- Shards may take half of a log node's memory, at 3 KiB a replica plus 32 KiB a log group. A create beyond that fails with `FAILED_PRECONDITION`.

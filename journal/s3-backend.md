@@ -28,3 +28,10 @@ checkpoint moves.
 `veclog restore` has only a gateway's address, so it inserts rows through the public API instead of copying segments. That runs at ingest speed
 (an estimated 4.6 hours for 2 billion rows at 120,000 a second), but needs no access to etcd or to the target's bucket. It reuses compaction's row
 selection and writes only live rows, each key once, so order does not matter and a repeat is harmless.
+
+## Current limits
+
+- Without keys or `AWS_PROFILE`, requests are unsigned.
+- Commands retry failed requests for two minutes, and nodes without end. A process sends 10 requests per second in total for objects that keep failing, and does not limit others.
+- An upload that returns no ETag has failed, as has any response that is not an S3 result, such as a proxy's 404 page.
+- In a directory store, segments leave 1/32 of the volume free, at most 256 MiB. A purge frees a full volume.

@@ -79,3 +79,34 @@ One run of `veclog bench recovery` restored 5.5 GB of segments at 1,125 MB/s fro
 
 The roofline is the disk, which takes the copy and, when query nodes do not map the store, their caches. 5x would need 1.9 GB/s, and [these disks](disk-bandwidth.md) sustain less.
 The store's own copy speed was not measured in that run, and no profile was taken.
+
+## Rare cases of drops, backups and restores
+
+A dropped collection is kept for the gateway's `--drop-retention` (24h) with every acknowledged write, and `veclog snapshot list NAME` shows it.
+`veclog collection undrop NAME` brings back the last drop, or that of `--id`; if the name is taken, give another with `--as`. Either ends the drop, whereas `restore --snapshot drop-ID` copies and keeps it.
+It waits until the last rows are sealed, and may return rows whose write the drop interrupted. While a gateway is unreachable, the name too is free only after that seal.
+If the log has lost its quorum, [`recover NAME --as NEW`](../docs/operating.md#a-lost-quorum) ends the name's last unsealed drop instead, and also keeps the rows of the surviving logs. `NEW` is any free name, such as `NAME`.
+Until then, or until you delete its snapshot, such a drop keeps its log nodes unready and their drains waiting, and the status names it after 30 s.
+`restore --from STORE --collection NAME` returns only the flushed rows; add `--snapshot drop-ID` if the name has been used again.
+
+`collection drop --purge` erases the collection now, with its snapshots and the earlier drops of its name. To erase one drop alone, delete its snapshot.
+While the name is being restored, a purge that would erase a snapshot only cancels that, and fails until you drop the name.
+
+This copies the aliases and a snapshot of each live collection while the cluster serves, through a gateway and with the command's own credentials. Snapshots, drops and API keys are not included, and a warning names each collection whose undrop or restore is unfinished.
+It lists the collections and takes all their snapshots before it copies one, so a rename or a drop during the copy omits nothing. Of a listed collection that is dropped before its snapshot, or whose snapshot then expires (12 to 15 minutes after the drop), it copies the drop. If one is purged, it starts again, and first copies the collections that were created meanwhile.
+It fails after 30 such attempts in a row, which takes a series of collections that are each removed sooner than they can be copied.
+A repeat copies only the segments that the target lacks, but reads all of them back and replaces any that is corrupt. A backup is complete once a listing of the target has every segment. An interrupted backup leaves the previous one valid.
+
+A target belongs to one cluster, and nothing in it is ever deleted. A copy of a cluster needs its own target: a backup fails at an intact segment whose content differs from its own.
+To bound a target's size and age, start a new one periodically and delete the oldest.
+The cluster remembers the paths of its last 1,024 target directories. If one of them is empty, as when its volume is not mounted, the backup fails; after emptying it yourself, pass `--new-target` once.
+
+After a disaster, start a new cluster on an **empty** object store, and restore a backup or the old store into it, with only `--from`. The cluster must have the command's [feature version](../docs/operating.md#upgrades). Restore only reads its source, which must not change meanwhile.
+It first verifies the source, and names every missing or corrupt object without writing anything. It then copies each collection, creates its aliases unless they exist, and prints the time as of which it is complete.
+For a cluster's store, that is the last flush call, or about two seal intervals before the last seal.
+It replaces an existing collection only if that has the same schema and has never been written, also during the restore. Every gateway must confirm that step, during which its writes and reads fail retryably; if one is down, drop the empty collection first.
+The result has the source's `seal_interval`, index and schedule, and keeps the empty collection's index or schedule if the source has none.
+The cluster publishes a collection only once its store lists every segment. An index object that cannot be copied within 10 s, plus 4 s per MiB, is rebuilt instead.
+Repeating the command continues an interrupted copy, for 24 hours.
+
+With `--accept-data-loss`, a restore from a store also loads the segments that no intact manifest copy links. If a collection's `schema.json` is lost, the target collection must first be created with the same schema.

@@ -91,3 +91,7 @@ A process that has seen a successor [stays idle](bugs/replaced-log-node-returns.
 ## The start of a log node
 
 The order of its steps was implicit in one function, and repeated by hand in the simulation. Package `startup` now has the states and all decisions, and both run it.
+
+## A log node that was unreachable
+
+It rejoins through the meta nodes, or else through the third node of its shards as it last knew them. Without either, the meta quorum must be restored first.

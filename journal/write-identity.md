@@ -45,3 +45,7 @@ still fails on some shards only; that error is now `FAILED_PRECONDITION`, so `IN
 | `request_id` | 6.9, 6.5, 6.1 ms |
 
 A request also takes one more retry table entry, which doubles the entries of single-row requests, and it needs the quorum of its claim's shard.
+
+## Reused sequences
+
+A sequence that is reused for other rows is detected per shard: only the shards that have recorded it reject their rows.
