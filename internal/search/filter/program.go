@@ -102,6 +102,10 @@ func compileProgram(parsed parsedExpression, options Options, timestamps timesta
 		return nil, errors.New("arithmetic on an attribute and an integer fails for every value up to 2^53, because those are doubles in arithmetic; " +
 			"write 2.0 for 2, or convert with int(attributes.name)")
 	}
+	if options.IsRanking && len(ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), isArithmeticOnIntegerDefault)) > 0 {
+		return nil, errors.New("arithmetic on a choice between an attribute and an integer fails for the rows that take the integer; " +
+			"write 0.0 for 0, or convert with double()")
+	}
 	replacer := operatorReplacer{checked: checked.NativeRep(), constantSets: constantSets, patterns: patterns}
 	compiled := &program{
 		declaresNew: options.DeclaresNew, timestamps: timestamps, readsKey: readsVariable(parsed.tree, keyVariable), readsNew: readsVariable(parsed.tree, newVariable),

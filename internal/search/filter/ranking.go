@@ -91,6 +91,20 @@ func (c *compilation) compileRanking(ctx context.Context, expression string, par
 	return compiled, err
 }
 
+// isArithmeticOnIntegerDefault finds text_score + (has(attributes.a) ? attributes.a : 0). Its types pass the check, but CEL does not
+// add an integer to a double, so every row without the attribute would rank last.
+func isArithmeticOnIntegerDefault(expression ast.NavigableExpr) bool {
+	return slices.Contains(arithmeticOperators, expression.AsCall().FunctionName()) && slices.ContainsFunc(expression.Children(), func(operand ast.NavigableExpr) bool {
+		return hasIntegerBranch(operand) && storedValues{}.mayHoldStoredValue(operand)
+	})
+}
+
+func hasIntegerBranch(expression ast.NavigableExpr) bool {
+	return expression.AsCall().FunctionName() == operators.Conditional && slices.ContainsFunc(expression.Children()[1:], func(branch ast.NavigableExpr) bool {
+		return branch.Type().Kind() == types.IntKind || branch.Type().Kind() == types.UintKind || hasIntegerBranch(branch)
+	})
+}
+
 // listReadNames returns the ascending dotted names of every path into the attributes, and of its parents. It returns nil if tree
 // can read an attribute in another way, or has too many paths for a selection to pay off.
 func listReadNames(tree *ast.AST) []string {

@@ -79,6 +79,29 @@ func TestInvalidRankings(t *testing.T) {
 	require.ErrorIs(t, err, errCostLimit)
 }
 
+func TestRankingRefusesAnIntegerDefaultInArithmetic(t *testing.T) {
+	for expression, isRefused := range map[string]bool{
+		"text_score + (has(attributes.a) ? attributes.a : 0)":                                  true,
+		"log(1.0 + (!has(attributes.a) ? 0u : attributes.a))":                                  true,
+		"(has(attributes.a) ? attributes.a : has(attributes.b) ? attributes.b : 1) * distance": true,
+		"-(has(attributes.a) ? attributes.a : size(key)) + distance":                           true,
+		"text_score + (has(attributes.a) ? attributes.a : 0.0)":                                false,
+		"text_score + log(has(attributes.a) ? attributes.a : 1)":                               false,
+		"(has(attributes.a) ? int(attributes.a) : 0) + 1":                                      false,
+		"has(attributes.a) ? attributes.a : 0":                                                 false,
+	} {
+		compiled, err := CompileContext(t.Context(), expression, Options{IsRanking: true})
+		if isRefused {
+			require.ErrorContains(t, err, "write 0.0 for 0", expression)
+			continue
+		}
+		require.NoError(t, err, expression)
+		score, err := compiled.ComputeScore(newRankedRow(t, nil))
+		require.NoError(t, err)
+		require.NotEqual(t, FailedScore, score, expression)
+	}
+}
+
 func TestFormulaEqualsTheInterpreter(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	drawFrom := func(choices ...string) string { return choices[random.IntN(len(choices))] }
