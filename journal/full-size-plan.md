@@ -26,7 +26,8 @@ that registered, which would have been 1.7 TB for a disk of 24 GB. This was foun
 Two risks remain. Placement does not know a node's disk size, so a weight that gives a node a fourth shard would fill its disk.
 A training of the preferred size takes about 19 GB, and the default memory limit of a 24 GiB flush machine shrinks its sample.
 
-## The rehearsal on machines
+## The rehearsals on machines
 
-`plans/rehearsal` has 18 shards of the full size on 36 machines. One machine cannot say whether the steps work across a network, which rate each role's machine
-sustains over its link, or whether three full shards fit a query machine's disk and serve 3,000 calls/s on its seven cores.
+One machine cannot say whether the steps work across a network, which rate each role's machine sustains over its link, or whether three full shards fit a query
+machine's disk and serve 3,000 calls/s on its seven cores. The first rehearsal had 18 full shards on 36 VMs. It failed, so a second one with 9 shards on 27
+(`plans/rehearsal`) asks whether the fixes hold, and whether a query machine can be replaced while the others' disks are nearly full.
