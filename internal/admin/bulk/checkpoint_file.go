@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -65,6 +66,22 @@ func openCheckpoint(directory, collectionID string, inputIDs []string, startsEmp
 		}
 	}
 	return c, nil
+}
+
+// findOtherCollectionID returns the ID of a collection with a checkpoint for one of inputIDs, unless collectionID has one for that input too.
+func findOtherCollectionID(directory, collectionID string, inputIDs []string) string {
+	entries, _ := os.ReadDir(directory) // openCheckpoint reports a directory that is unusable.
+	collectionIDsByInput := map[string][]string{}
+	for _, entry := range entries {
+		id, inputID, _ := strings.Cut(strings.TrimSuffix(entry.Name(), ".jsonl"), "-")
+		collectionIDsByInput[inputID] = append(collectionIDsByInput[inputID], id)
+	}
+	for _, inputID := range inputIDs {
+		if ids := collectionIDsByInput[inputID]; len(ids) > 0 && !slices.Contains(ids, collectionID) {
+			return ids[0]
+		}
+	}
+	return ""
 }
 
 // replaceWithLink ignores failures, after which the next import of both inputs only merges their checkpoints again.

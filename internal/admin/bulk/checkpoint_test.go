@@ -335,3 +335,23 @@ func TestResumptionDoesNotDrainAPipe(t *testing.T) {
 	require.NoError(t, r.runImport(path, pipePath))
 	require.Contains(t, r.components, "piped")
 }
+
+func TestRepeatedImportIntoTheTargetOfAMirrorUndoesNoDelete(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.collection.ID = "source"
+	r.writePart(0, formatLine("a", 1))
+	require.NoError(t, r.runImport())
+	r.deleteRows("a")
+	r.collection.ID, r.collection.WriteState.Epoch = "successor", 7
+	for range 2 {
+		require.ErrorContains(t, r.runImport(), "--skip-rows")
+	}
+	require.Empty(t, r.components)
+	require.NoError(t, r.runImport(r.writePart(1, formatLine("b", 2))), "another input is new to both collections")
+
+	r.options.SkipRowCount = new(int64)
+	require.NoError(t, r.runImport())
+	r.options.SkipRowCount = nil
+	require.NoError(t, r.runImport())
+	require.Zero(t, r.writeCount)
+}

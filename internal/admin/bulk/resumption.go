@@ -66,6 +66,13 @@ func (i *importer) startCheckpoint(ctx context.Context) (err error) {
 		return nil
 	}
 	skipsRows := i.options.SkipRowCount != nil
+	// Only a collection with a write state can have been the target of a mirror.
+	if !skipsRows && i.collection.WriteState.Epoch != 0 {
+		if otherID := findOtherCollectionID(i.options.CheckpointDirectory, i.collection.ID, i.dataset.InputIDs); otherID != "" {
+			return fmt.Errorf("this input was imported into the collection with ID %s; if a mirror has copied that into %q, writing its rows again "+
+				"would undo later deletes and updates, so pass --skip-rows with the number of rows that were written, or 0 to write every row", otherID, i.collection.Name)
+		}
+	}
 	if err = i.options.CheckpointErr; err == nil {
 		i.checkpoint, err = openCheckpoint(i.options.CheckpointDirectory, i.collection.ID, i.dataset.InputIDs, skipsRows && i.skipRowCount == 0)
 	}
