@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision or measurement: the problem, the options with their numbers, and the failures. Its figures and identifiers are those of its
-time; the [manual](../docs/README.md) describes the present. Older entries call attribute signatures "summaries".
+time; the [manual](../README.md#documentation) describes the present. Older entries call attribute signatures "summaries".
 
 An entry is **current** if its decision still holds, **superseded** if a later one replaced it, and **rejected** if its design was not adopted. Give every new entry a row below.
 Entries about single bugs have [their own index](bugs/README.md).

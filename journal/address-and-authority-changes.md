@@ -39,3 +39,9 @@ peer transport once, and `transport.TLSInfo` has no callback for them.
 
 Members restart 3 s apart, in the order of their IDs, because a shared directory changes for all at once. During the three steps
 of a rotation under load, 41,522 rows were acknowledged and no call failed.
+
+## What the meta nodes do
+
+When `ca.crt` changes, each meta node restarts its
+embedded etcd member, 3 s after the one before it, and fails `/readyz` meanwhile. Replacing `ca.crt` and `node.pem` in one step also works, but
+nodes cannot open new connections to each other until both have the new files.

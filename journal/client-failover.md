@@ -48,3 +48,7 @@ A session that holds a token of the old collection would fail every later read. 
 has another ID looks sufficient, but a late response from the old collection would then erase the positions of the new
 one and silently lose read-your-writes. The session keeps a token per ID and sends them all. When a read is rejected, it
 asks for the current ID and discards the others, which all predate that question.
+
+## Large messages
+
+A slow call on a healthy gateway is left alone; one whose large message delays the probes is moved at most once, and for the next 30 s no call is moved for that reason.

@@ -39,3 +39,10 @@ the evaluator, the attribute index and the summaries, and the meaning of filters
 
 We then made that change too, because a takedown by `attributes.camera.make` still missed those rows. The literal name has precedence, as in updates and `group_by`:
 an update of 0daf24f stored the newer value under it.
+
+## Declared timestamps in filters
+
+Any declared attribute may be absent, and a dotted name is always stored as a path. Filters read a `timestamp` as an instant, so `.getFullYear()` and `+ duration("24h")` work,
+and a constant such as `"2027"` is invalid. Equality also compares it as an instant inside an object or a list, and behind a computed name.
+Text functions and `group_by` read its stored text. To test a computed name such as `attributes[name]` for equality with a time literal, put it inside `timestamp()` or `string()`.
+The same holds for a choice between a timestamp and another type, such as `[attributes.taken, 1][i]`. Arithmetic on times and methods such as `.getDate()` need either inside `timestamp()`.

@@ -46,3 +46,12 @@ and 0.24 s for one row (1,400 scans of a list). A timeout for each row would bou
 An approximate index keeps 64 bits for each row and filtered attribute. A range uses a prefix of the term. With the prefix alone, `rating < 2` would keep
 every row with rating 2, so the last bit says whether anything was cut off. Equality uses a hash, and a list a Bloom filter in the same column.
 `BenchmarkSummaryFilter` takes 0.8 to 1.2 ns a row for one equality or range on that machine, and 8 ns for a `not in` that excludes 90% of the rows.
+
+## Current limits
+
+A node compiles new filters above 16 KiB on a quarter of its cores (one to eight), and smaller interpreted ones on as many.
+Of the latter, those up to 256 bytes, those up to 2 KiB and the others wait in separate queues, which are served in rotation.
+For each of those cores, a gateway queues 4 MiB of expressions in each queue, and refuses the excess with a retryable error. Other filters, and recently used ones, do not wait.
+
+Case-insensitive ranges in `matches` patterns may cover about 500,000 code points. A loop uses the term index for up to 256 constants.
+A difference of two large integers is rounded only after the subtraction, and `string()` writes a number as JSON does.

@@ -27,3 +27,9 @@ A mark of 16 bytes per shard was added every 500 ms until truncation: up to 13 G
 and the truncation of quiet groups. Keeping only the newest ones would leave no mark old enough to truncate at. A group now keeps 48 marks plus two per scan
 distance of retained bytes, and removes the one whose neighbors are closest. With 4,096 shards and a trickle of writes, the heap profile showed 4.1, 4.1, 3.1 and 2.6 MB
 of marks after one to four minutes.
+
+## Limits in rare cases
+
+A repair or move pauses while its target is at the reserve. A replica whose WAL has no space for another file takes no rows until sealing frees some, and its group continues on the other two.
+
+Each delete by filter of a client's producer holds one retry entry per log group for 5 minutes.

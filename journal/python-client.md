@@ -81,3 +81,15 @@ application's own settings.
 `insert_rate.py --rows-per-call 1000 --call-count 30`, three alternating runs: 33,000 to 34,000 rows/s before and 44,000 to
 63,000 after, with 18 to 19 and 6 to 7 us of client CPU per row. The server is unchanged and now takes most of the time.
 Splitting a call would overlap its hops, but an invalid row would then no longer leave a small call entirely unwritten.
+
+## Rare cases
+
+An `insert`, `delete` or `get` without keys sends nothing, and its empty position token is valid in `positions`.
+
+With a `request_id`, the first request goes alone. If the ID is already in use, up to 10,000 rows are resent as one request, as another client would have sent them.
+Only this client can resend a call that it has split, such as one of over 1,000 rows with attributes: for any other, the ID is in use for other rows.
+
+Each process needs its own `Client`; one that a child inherits through `fork` raises `RuntimeError`. A child can create one if
+its parent had closed all of its own; the next fork waits for gRPC's threads to end, or without `/proc` until 0.5 s after the close. With a `Client` open in the parent,
+this works only with PyPI's build of `grpcio`, on Linux, while no call is in progress; a fork waits up to 0.3 s for the probe of a failed gateway. Otherwise `Client()` raises
+`RuntimeError` at once. The `spawn` and `forkserver` start methods always work.

@@ -120,3 +120,10 @@ The spill, receive and unpack buffers have about 1 MiB each, so their memory fol
 
 [Second entries](index-second-entry.md) are the one large avoidable part. They were kept: the host took 6-8 cores during the run with one entry, which was overloaded, so it does not show what they save in CPU time.
 Under writes, even one entry misses the target at this size, because over 1 GB of a node's memory does not depend on its rows.
+
+## Limits in rare cases
+
+- Shards that move to a node do not load once its key indexes take five eighths of the memory.
+- A fifth of the inverted lists' memory is kept for retraining. At the limit a build waits, or lists are discarded, on one node of a mirror group first.
+- Recent terms may take a sixteenth of the memory, which only a failing disk fills.
+- A response that exceeds an eighth of the responses' memory is encoded from the stored rows while it is sent; a smaller one is held twice.
