@@ -3,7 +3,6 @@ package indexer
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -23,8 +22,6 @@ const (
 	// The first attempt of a job has baseJobTimeout and rowTimeout for each row. Each failure doubles that.
 	baseJobTimeout = 30 * time.Second
 	rowTimeout     = time.Millisecond
-	// timeSliceRowCount rows are encoded in one time slice of the idle cores.
-	timeSliceRowCount = 256
 )
 
 // errEntryMissing ends an attempt that reads no vectors.
@@ -35,8 +32,8 @@ var errEntryMissing = errors.New("no source file has the entry of a row")
 type fileJob struct {
 	shard   *Shard
 	segment manifest.Segment
-	// bufferedRows, if not nil, replaces the read of the segment.
-	bufferedRows RowSource
+	// seal, if not nil, replaces the read of the segment. The job releases it.
+	seal *retainedSeal
 	// sources are segments with an index file, ordered by start.
 	sources      []manifest.Segment
 	failureCount int
@@ -44,27 +41,69 @@ type fileJob struct {
 
 func (j *fileJob) run(ctx context.Context, active *activeCodebook) error {
 	c := j.shard.collection
+	if j.seal != nil {
+		defer j.seal.release(c.retainedBytes, 0)
+	}
 	codebook, err := active.waitForLoad(ctx)
 	if err != nil {
 		return err
 	}
+	files := indexfile.Shard{Store: c.Store, ID: j.shard.id, Layout: getLayout(active.reference, codebook)}
+	if j.seal != nil {
+		err = j.writeSealFile(ctx, files, codebook)
+	} else {
+		err = j.writeStoredFile(ctx, files, codebook)
+	}
+	if errors.Is(err, objectstore.ErrExists) {
+		return nil
+	}
+	return err
+}
+
+// writeStoredFile writes the file from the object store: from the sources' files if they suffice, or else from the segment.
+func (j *fileJob) writeStoredFile(ctx context.Context, files indexfile.Shard, codebook *ivf.Codebook) error {
+	c := j.shard.collection
 	if err := c.uploadPermits.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer c.uploadPermits.Release(1)
 	processors.LowerThreadPriority()
-	files := indexfile.Shard{Store: c.Store, ID: j.shard.id, Layout: getLayout(active.reference, codebook)}
-	err = errEntryMissing
+	err := errEntryMissing
 	if j.isCoveredBySources() {
 		err = j.writeFile(ctx, files, nil)
 	}
 	if errors.Is(err, errEntryMissing) {
 		err = j.writeFile(ctx, files, codebook)
 	}
-	if errors.Is(err, objectstore.ErrExists) {
-		return nil
-	}
 	return err
+}
+
+func (j *fileJob) getTimeout() time.Duration {
+	return (baseJobTimeout + time.Duration(j.segment.RowCount)*rowTimeout) << min(j.failureCount, 6)
+}
+
+// newAppender returns an appender that only copies entries if codebook is nil. The caller closes it.
+func (j *fileJob) newAppender(files indexfile.Shard, codebook *ivf.Codebook, acquireCore func(context.Context) (func(), error)) *rowAppender {
+	c := j.shard.collection
+	appender := &rowAppender{
+		sources:     sourceCursor{files: files, remaining: j.sources, counters: &c.Counters},
+		acquireCore: acquireCore, pendingRows: pendingRowsPool.Get().(*pendingRows),
+	}
+	if codebook != nil {
+		appender.encoder, appender.vectorType, appender.entrySize = codebook.NewEncoder(), vectortype.Type(c.schema.VectorType), files.EntrySize
+		appender.marksUnitRows = codebook.Space().Metric == vector.L2 && c.Catalog.GetState().FeatureVersion >= feature.Version5
+	}
+	return appender
+}
+
+func (j *fileJob) countFile(appender *rowAppender) {
+	counters := &j.shard.collection.Counters
+	counters.WrittenFiles.Add(1)
+	counters.CopiedRows.Add(appender.copiedRowCount)
+	counters.EncodedRows.Add(appender.encodedRowCount)
+	if j.seal != nil {
+		counters.BufferedRows.Add(appender.encodedRowCount)
+	}
 }
 
 func (j *fileJob) isCoveredBySources() bool {
@@ -83,21 +122,16 @@ func (j *fileJob) writeFile(ctx context.Context, files indexfile.Shard, codebook
 	c := j.shard.collection
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timeout := (baseJobTimeout + time.Duration(j.segment.RowCount)*rowTimeout) << min(j.failureCount, 6)
+	timeout := j.getTimeout()
 	timer := time.AfterFunc(timeout, cancel)
 	defer timer.Stop()
 
-	appender := rowAppender{sources: sourceCursor{files: files, remaining: j.sources, counters: &c.Counters}}
-	defer appender.sources.closeFile()
-	visitRows := j.bufferedRows
+	// The file only speeds up a restart, so its rows wait for idle cores.
+	appender := j.newAppender(files, codebook, processors.AcquireIdleCore)
+	defer appender.close()
+	visitRows := j.visitStoredRows
 	if codebook == nil {
-		visitRows = func(visit func(uint64, record.Row) error) error { return j.visitKeys(ctx, visit) }
-	} else {
-		appender.encoder, appender.vectorType, appender.entrySize = codebook.NewEncoder(), vectortype.Type(c.schema.VectorType), files.EntrySize
-		appender.marksUnitRows = codebook.Space().Metric == vector.L2 && c.Catalog.GetState().FeatureVersion >= feature.Version5
-	}
-	if visitRows == nil {
-		visitRows = func(visit func(uint64, record.Row) error) error { return j.visitStoredRows(ctx, visit) }
+		visitRows = j.visitKeys
 	}
 	err := files.CreateFile(ctx, j.segment, func(writer *indexfile.Writer) error {
 		// Only the rows need a core, so a slow or hung upload holds no worker. The wait for one has no timeout.
@@ -107,21 +141,12 @@ func (j *fileJob) writeFile(ctx context.Context, files indexfile.Shard, codebook
 		}
 		defer c.workerPermits.Release(1)
 		timer.Reset(timeout)
-		if err := visitRows(func(position uint64, row record.Row) error { return appender.appendRow(ctx, writer, position, row) }); err != nil {
-			return err
-		}
-		return appender.appendPendingRows(ctx, writer)
+		return appender.appendRows(ctx, writer, func(visit func(uint64, record.Row) error) error { return visitRows(ctx, visit) })
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		j.countFile(appender)
 	}
-	c.Counters.WrittenFiles.Add(1)
-	c.Counters.CopiedRows.Add(appender.copiedRowCount)
-	c.Counters.EncodedRows.Add(appender.encodedRowCount)
-	if j.bufferedRows != nil {
-		c.Counters.BufferedRows.Add(appender.encodedRowCount)
-	}
-	return nil
+	return err
 }
 
 // visitKeys visits rows that have only their Deleted field.
@@ -155,68 +180,4 @@ func (j *fileJob) visitStoredRows(ctx context.Context, visit func(uint64, record
 		}
 		return nil
 	})
-}
-
-// rowAppender finds the list and the entry of each row of one attempt.
-type rowAppender struct {
-	sources sourceCursor
-	// encoder is nil if the rows have no vectors.
-	encoder    *ivf.Encoder
-	vectorType vectortype.Type
-	entrySize  int
-	// marksUnitRows is set if the file says which rows have a norm of 1. Only searches under L2 need that.
-	marksUnitRows bool
-	// positions and vectors hold the rows that wait to be encoded.
-	positions                       []uint64
-	vectors                         []float32
-	copiedRowCount, encodedRowCount int64
-}
-
-func (a *rowAppender) appendRow(ctx context.Context, writer *indexfile.Writer, position uint64, row record.Row) error {
-	if row.Deleted {
-		return nil
-	}
-	if list, entry, isUnitRow := a.sources.findEntry(ctx, position); entry != nil {
-		if err := a.appendPendingRows(ctx, writer); err != nil {
-			return err
-		}
-		a.copiedRowCount++
-		return writer.Append(position, list, entry, isUnitRow)
-	}
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	if a.encoder == nil {
-		return errEntryMissing
-	}
-	if a.positions, a.vectors = append(a.positions, position), a.vectorType.AppendDecoded(a.vectors, row.Vector); len(a.positions) < timeSliceRowCount {
-		return nil
-	}
-	return a.appendPendingRows(ctx, writer)
-}
-
-// appendPendingRows waits for an idle core, because a file only speeds up a restart. It holds none during I/O, which may stall.
-func (a *rowAppender) appendPendingRows(ctx context.Context, writer *indexfile.Writer) error {
-	if len(a.positions) == 0 {
-		return nil
-	}
-	release, err := processors.AcquireIdleCore(ctx)
-	if err != nil {
-		return err
-	}
-	lists, entries := make([]uint32, 0, len(a.positions)), make([]byte, len(a.positions)*a.entrySize)
-	hasUnitRows := a.marksUnitRows
-	for values := range slices.Chunk(a.vectors, len(a.vectors)/len(a.positions)) {
-		lists = append(lists, a.encoder.EncodeRow(values, entries[len(lists)*a.entrySize:][:a.entrySize]))
-		hasUnitRows = hasUnitRows && a.encoder.IsUnitRow()
-	}
-	release()
-	for index, position := range a.positions {
-		if err := writer.Append(position, lists[index], entries[index*a.entrySize:][:a.entrySize], hasUnitRows); err != nil {
-			return err
-		}
-	}
-	a.encodedRowCount += int64(len(a.positions))
-	a.positions, a.vectors = a.positions[:0], a.vectors[:0]
-	return nil
 }

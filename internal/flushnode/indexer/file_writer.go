@@ -128,12 +128,11 @@ func (w *fileWriter) isOutgrown() bool {
 }
 
 func (w *fileWriter) startSealJob(ctx context.Context, seal retainedSeal) {
-	release := func() { w.shard.collection.retainedBytes.Release(seal.size) }
 	if w.jobs[seal.segment.SegmentID] != nil || w.isOutgrown() {
-		release()
+		seal.release(w.shard.collection.retainedBytes, 0)
 		return
 	}
-	w.startJob(ctx, &fileJob{segment: seal.segment, bufferedRows: seal.rows}, release)
+	w.startJob(ctx, &fileJob{segment: seal.segment, seal: &seal})
 }
 
 // startMissingFiles starts jobs for the segments without a file, newest first. It returns the earlier of deadline and
@@ -160,7 +159,7 @@ func (w *fileWriter) startMissingFiles(ctx context.Context, current manifest.Man
 		if now.Before(retryTime) {
 			deadline = slices.MinFunc([]time.Time{deadline, retryTime}, time.Time.Compare)
 		} else if len(w.jobs) <= maxJobCount && w.jobs[entry.SegmentID] == nil {
-			w.startJob(ctx, &fileJob{segment: entry, sources: w.listSources(entry.SegmentID)}, func() {})
+			w.startJob(ctx, &fileJob{segment: entry, sources: w.listSources(entry.SegmentID)})
 		}
 	}
 	w.setMissingRowCount(missingRowCount)
@@ -190,16 +189,14 @@ func (w *fileWriter) listSources(id manifest.SegmentID) (sources []manifest.Segm
 	})
 }
 
-func (w *fileWriter) startJob(ctx context.Context, job *fileJob, release func()) {
+func (w *fileWriter) startJob(ctx context.Context, job *fileJob) {
 	job.shard, job.failureCount = w.shard, w.failures[job.segment.SegmentID].count
 	ctx, cancel := context.WithCancel(ctx)
 	w.jobs[job.segment.SegmentID] = cancel
 	entry := job.segment
 	go func() {
 		defer cancel()
-		err := job.run(ctx, w.codebook)
-		release()
-		w.results <- jobResult{entry, err}
+		w.results <- jobResult{entry, job.run(ctx, w.codebook)}
 	}()
 }
 

@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -52,6 +53,8 @@ type fixture struct {
 	keys     *compaction.KeyCache
 	nodes    []*testNode
 	sequence uint64
+	// offeredSize, if not 0, is the size of each write buffer that sealRows offers.
+	offeredSize int64
 }
 
 // testNode is an Indexer that owns every shard.
@@ -177,7 +180,7 @@ func (f *fixture) sealRows(shardIndex int, isOffered bool, rows []record.Row) {
 	f.logs[shardIndex] = append(f.logs[shardIndex], rows...)
 	for _, node := range f.nodes {
 		if isOffered {
-			node.shards[shardIndex].OfferSeal(seal, visitRows, seal.Size)
+			node.shards[shardIndex].OfferSeal(seal, visitRows, cmp.Or(f.offeredSize, seal.Size))
 		}
 	}
 	f.commitManifest(shardIndex, f.manifests[shardIndex].AppendSeal(seal))

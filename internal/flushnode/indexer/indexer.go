@@ -91,20 +91,26 @@ type Indexer struct {
 	// workerPermits limits the goroutines that compute, and uploadPermits the index files that are being written.
 	workerPermits, uploadPermits *semaphore.Weighted
 	trainingPermit               *semaphore.Weighted
+	// sealPermits and sealUploadPermits are the same limits for the files of retained write buffers. Those have
+	// sealCore besides the idle cores, because a buffer that is not encoded in time costs a download.
+	sealPermits, sealUploadPermits, sealCore *semaphore.Weighted
 	// retainedBytes limits the write buffers that are kept after their upload.
 	retainedBytes *semaphore.Weighted
 }
 
-// New returns an Indexer that uses at most half of the cores. Its workers and the write buffers that it retains
+// New returns an Indexer with a worker for every two cores. Its workers and the write buffers that it retains
 // each take at most a sixteenth of the memory, and a training getTrainingLimit.
 func New(config Config) *Indexer {
 	workerCount := max(1, min(config.CoreCount/2, int(config.MemoryLimit/16/workerMemory)))
 	return &Indexer{
 		Config: config, workerCount: workerCount,
-		workerPermits:  semaphore.NewWeighted(int64(workerCount)),
-		uploadPermits:  semaphore.NewWeighted(int64(uploadsPerWorker * workerCount)),
-		trainingPermit: semaphore.NewWeighted(1),
-		retainedBytes:  semaphore.NewWeighted(config.getRetentionLimit()),
+		workerPermits:     semaphore.NewWeighted(int64(workerCount)),
+		uploadPermits:     semaphore.NewWeighted(int64(uploadsPerWorker * workerCount)),
+		sealPermits:       semaphore.NewWeighted(int64(workerCount)),
+		sealUploadPermits: semaphore.NewWeighted(int64(uploadsPerWorker * workerCount)),
+		sealCore:          semaphore.NewWeighted(1),
+		trainingPermit:    semaphore.NewWeighted(1),
+		retainedBytes:     semaphore.NewWeighted(config.getRetentionLimit()),
 	}
 }
 

@@ -183,6 +183,29 @@ func TestSealsAndCompactionsNeedNoReadOfASegment(t *testing.T) {
 	require.Zero(t, node.failureCount.Load())
 }
 
+func TestWriteBufferWaitsForNoUploadAndNoOtherJob(t *testing.T) {
+	f := newFixture(t, 1)
+	node, codebook := f.startTrainedNode(200)
+	workerCount, uploadCount := int64(node.workerCount), int64(uploadsPerWorker*node.workerCount)
+	require.NoError(t, node.workerPermits.Acquire(t.Context(), workerCount))
+	defer node.workerPermits.Release(workerCount)
+	require.NoError(t, node.uploadPermits.Acquire(t.Context(), uploadCount))
+	defer node.uploadPermits.Release(uploadCount)
+	require.NoError(t, node.sealUploadPermits.Acquire(t.Context(), uploadCount))
+
+	// Each buffer takes over half of the limit, so it is retained only if the previous one has been released.
+	f.offeredSize = node.getRetentionLimit()/2 + 1
+	for first := 200; first < 500; first += 100 {
+		f.sealRows(0, true, generateRows(first, first+100, 0))
+		f.waitUntil("the write buffer is released", func() bool { return node.retainedBytes.TryAcquire(f.offeredSize) })
+		node.retainedBytes.Release(f.offeredSize)
+	}
+	require.False(t, node.retainedBytes.TryAcquire(node.getRetentionLimit()), "the files that wait for their upload are not counted")
+	node.sealUploadPermits.Release(uploadCount)
+	f.verifyFiles(codebook)
+	f.waitUntil("every seal was encoded from its buffer", func() bool { return node.Counters.BufferedRows.Load() == 300 })
+}
+
 func TestSealIsReadIfMemoryIsShort(t *testing.T) {
 	f := newFixture(t, 1)
 	node, codebook := f.startTrainedNode(200)

@@ -85,10 +85,3 @@ func (s *Shard) OfferSeal(segment manifest.Segment, rows RowSource, size int64) 
 		}
 	}
 }
-
-// retainedSeal holds size bytes of Indexer.retainedBytes.
-type retainedSeal struct {
-	segment manifest.Segment
-	rows    RowSource
-	size    int64
-}

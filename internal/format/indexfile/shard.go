@@ -43,12 +43,23 @@ func (s Shard) ListFiles(ctx context.Context) ([]manifest.SegmentID, error) {
 
 // CreateFile stores the rows that appendRows writes, with the semantics of objectstore.Store.Create.
 func (s Shard) CreateFile(ctx context.Context, segment manifest.Segment, appendRows func(*Writer) error) error {
-	return s.Store.Create(ctx, s.GetKey(segment.SegmentID), func(output io.Writer) error {
-		writer := NewWriter(output, Header{s.Layout, s.ID, segment})
-		if err := appendRows(writer); err != nil {
-			return err
-		}
-		return writer.Close()
+	return s.Store.Create(ctx, s.GetKey(segment.SegmentID), func(output io.Writer) error { return s.EncodeFile(output, segment, appendRows) })
+}
+
+// EncodeFile writes the content of the file that CreateFile would store to output.
+func (s Shard) EncodeFile(output io.Writer, segment manifest.Segment, appendRows func(*Writer) error) error {
+	writer := NewWriter(output, Header{s.Layout, s.ID, segment})
+	if err := appendRows(writer); err != nil {
+		return err
+	}
+	return writer.Close()
+}
+
+// CreateEncodedFile is CreateFile for the output of EncodeFile.
+func (s Shard) CreateEncodedFile(ctx context.Context, id manifest.SegmentID, content []byte) error {
+	return s.Store.Create(ctx, s.GetKey(id), func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
 	})
 }
 
