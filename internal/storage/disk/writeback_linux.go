@@ -21,9 +21,16 @@ func syncFileRange(file *os.File, offset, size int64) error {
 
 // readRunQueueDelay returns how long the calling thread has waited for a core, or 0 if the kernel does not tell.
 func readRunQueueDelay() (delay time.Duration) {
+	// Each step of an upload calls this twice, and os.ReadFile would make three times as many system calls.
+	descriptor, err := unix.Open("/proc/thread-self/schedstat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(descriptor)
+	var statistics [128]byte
+	size, _ := unix.Read(descriptor, statistics[:])
 	var runTime time.Duration
-	statistics, _ := os.ReadFile("/proc/thread-self/schedstat")
-	_, _ = fmt.Sscan(string(statistics), &runTime, &delay)
+	_, _ = fmt.Sscan(string(statistics[:max(size, 0)]), &runTime, &delay)
 	return delay
 }
 

@@ -26,9 +26,11 @@ const (
 	// temporaryDirectoryName holds objects that are being written. No valid key reaches it.
 	temporaryDirectoryName = ".tmp"
 	cleanupInterval        = time.Second
-	writeBufferSize        = 64 << 10
 	maxDurableDirectories  = 1 << 16
 )
+
+// writeBufferPool holds buffers of one writeback step. Each flush costs a system call and two switches of goroutines.
+var writeBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, disk.WritebackStepSize) }}
 
 // directoryStore keeps each object in a file. It publishes a synced temporary file with link(2),
 // which, unlike rename(2), fails if the target exists, atomically across processes.
@@ -88,7 +90,9 @@ func (s *directoryStore) storeObject(ctx context.Context, key string, write func
 		return err
 	}
 	defer file.Discard()
-	buffered := bufio.NewWriterSize(file, writeBufferSize)
+	buffered := writeBufferPool.Get().(*bufio.Writer)
+	defer writeBufferPool.Put(buffered)
+	buffered.Reset(file)
 	if err := write(buffered); err != nil {
 		return err
 	}
