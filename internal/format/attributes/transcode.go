@@ -119,24 +119,40 @@ func (e *encoder) transcodeValue(value []byte, depth int) bool {
 
 // transcodeStringList leaves the buffer unchanged unless every element is a valid string.
 func (e *encoder) transcodeStringList(elements []byte) bool {
-	buffer, payloadStart := e.buffer, len(e.buffer)
+	payloadStart := len(e.buffer)
+	buffer, size := transcodeShortStrings(e.buffer, elements)
+	// The tags and sizes between the short strings are ASCII, so no character spans two strings.
+	if !utf8.Valid(elements[:size]) {
+		return false
+	}
+	elements = elements[size:]
 	for len(elements) > 0 {
 		element, rest, isElement := cutPayload(elements, elementField)
 		text, isString := getOnlyPayload(element, stringField)
 		if !isElement || !isString || !utf8.Valid(text) {
 			return false
 		}
-		// The size and the text have the same encoding in both formats, unless the size has redundant bytes.
-		if len(element) == 2+len(text) {
-			buffer = append(buffer, element[1:]...)
-		} else {
-			buffer = protowire.AppendBytes(buffer, text)
-		}
-		elements = rest
+		buffer, elements = protowire.AppendBytes(buffer, text), rest
 	}
 	e.buffer = buffer
 	e.insertHeader(payloadStart, KindStringList)
 	return true
+}
+
+// transcodeShortStrings transcodes the leading elements that are strings with a size of one byte, such as keywords, and
+// returns how many bytes of elements they take. It does not validate their text.
+func transcodeShortStrings(buffer, elements []byte) (extended []byte, size int) {
+	const elementTag, stringTag = byte(elementField<<3) | byte(protowire.BytesType), byte(stringField<<3) | byte(protowire.BytesType)
+	rest := elements
+	for len(rest) >= 4 && rest[0] == elementTag && rest[1] < 0x80 && rest[2] == stringTag {
+		end := 2 + int(rest[1])
+		if end != 4+int(rest[3]) || end > len(rest) {
+			break
+		}
+		// The size and the text have the same encoding in both formats.
+		buffer, rest = append(buffer, rest[3:end]...), rest[end:]
+	}
+	return buffer, len(elements) - len(rest)
 }
 
 func (e *encoder) transcodeList(elements []byte, depth int) bool {

@@ -42,6 +42,16 @@ func TestTranscodeStructKeepsTheLimits(t *testing.T) {
 		structpb.NewNumberValue(math.NaN()), structpb.NewNumberValue(math.Inf(-1)), structpb.NewNumberValue(math.MaxFloat64), structpb.NewNullValue(),
 		structpb.NewStringValue("\xff"), wrapInList(structpb.NewStringValue("\xff")), wrapInList(structpb.NewStringValue(strings.Repeat("x", 200))),
 	}
+	// The halves of a character are invalid in adjacent strings, and the sizes lie around the largest of one byte.
+	for size := 122; size <= 130; size++ {
+		for _, texts := range [][]string{{"é", "b"}, {"\xc3", "\xa9"}, {"a", "b\xc3"}} {
+			list := &structpb.ListValue{}
+			for _, text := range slices.Concat(texts, []string{strings.Repeat("x", size), ""}) {
+				list.Values = append(list.Values, structpb.NewStringValue(text))
+			}
+			values = append(values, structpb.NewListValue(list))
+		}
+	}
 	for size := MaxSize - 10; size <= MaxSize; size++ {
 		values = append(values, structpb.NewStringValue(strings.Repeat("x", size)))
 	}

@@ -28,6 +28,8 @@ const (
 	maxSquaredNorm = math.MaxFloat32 / 8
 	// minCosineSquaredNorm keeps a float32 squared norm far from underflow, where it loses precision.
 	minCosineSquaredNorm = 1e-30
+	// A vector whose largest magnitude is within these bounds is valid for every dimension, metric and type.
+	minOrdinaryMagnitude, maxOrdinaryMagnitude = 1e-4, 6e4
 )
 
 // Space is the dimension, metric and vector type of a collection.
@@ -61,10 +63,14 @@ func (s Space) Validate(vector []float32) error {
 	if len(vector) != s.Dimension {
 		return fmt.Errorf("dimension is %d, expected %d", len(vector), s.Dimension)
 	}
+	largest := vectortype.FindMaxMagnitude(vector)
+	if largest >= minOrdinaryMagnitude && largest <= maxOrdinaryMagnitude {
+		return nil
+	}
 	squaredNorm := s.computeRoundedSquaredNorm(vector)
 	if squaredNorm <= maxSquaredNorm {
 		if s.Metric == Cosine && squaredNorm < minCosineSquaredNorm {
-			if largest := vectortype.FindMaxMagnitude(vector); squaredNorm == 0 && largest > 0 {
+			if squaredNorm == 0 && largest > 0 {
 				index := slices.IndexFunc(vector, func(value float32) bool { return max(value, -value) == largest })
 				return fmt.Errorf("the largest component, %d, is %v, which rounds to 0 as %v; the cosine metric requires a nonzero vector", index, vector[index], s.Type)
 			}
