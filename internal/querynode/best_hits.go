@@ -62,7 +62,7 @@ func (b *bestHits) removeHits(maxCount int) {
 	maxDistance := b.getMaxDistance()
 	if b.hits = slices.DeleteFunc(b.hits, func(hit replica.Hit) bool { return hit.Distance > maxDistance }); len(b.hits) > maxCount {
 		// Corruption could make a row lose a tie. View.GetCorruption returns the error.
-		_ = new(replica.RowVerifier).VerifyHits(b.hits)
+		_ = new(replica.RowVerifier).VerifyKeys(b.hits)
 		slices.SortFunc(b.hits, compareHits)
 		b.hits = b.hits[:min(len(b.hits), b.topK)]
 	}

@@ -104,10 +104,10 @@ func (r *reranker) completeCandidates(ctx context.Context, job *scheduler.Job, c
 		if err != nil {
 			return err
 		}
-		// buildResponse verifies the fields of every candidate after all their uses.
-		if err := r.scoreRows(ctx, core, func(replica.StoredRow) error { return nil }, lookup, rows); err != nil {
+		if err := r.scoreRows(ctx, core, new(replica.RowVerifier).VerifyFields, lookup, rows); err != nil {
 			return err
 		}
+		// buildResponse verifies the keys and groups that this compares.
 		withContent, withoutContent := r.divideCandidates(rows)
 		if r.hasVector() {
 			r.computeDistances(core, withContent)
@@ -189,7 +189,10 @@ func (r *reranker) scoreRows(ctx context.Context, core *scheduler.Core, verifyFi
 		}
 	}
 	var input filter.RankedRow
-	for _, row := range rows {
+	for index, row := range rows {
+		if index%replica.PrefetchRowCount == 0 {
+			prefetchRankedRows(rows[index:min(index+replica.PrefetchRowCount, len(rows))])
+		}
 		if !r.isInRange(row) {
 			continue
 		}
@@ -204,6 +207,15 @@ func (r *reranker) scoreRows(ctx context.Context, core *scheduler.Core, verifyFi
 		}
 	}
 	return nil
+}
+
+// prefetchRankedRows takes at most replica.PrefetchRowCount rows.
+func prefetchRankedRows(rows []*rankedRow) {
+	var stored [replica.PrefetchRowCount]replica.StoredRow
+	for index, row := range rows {
+		stored[index] = row.StoredRow
+	}
+	replica.PrefetchFields(stored[:len(rows)])
 }
 
 // isInRange needs the distance of row if the search has a max_distance.

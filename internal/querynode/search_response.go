@@ -56,7 +56,11 @@ func (q *searchQuery) fillHit(message *querypb.Hit, hit replica.Hit, scratch *[]
 // buildResponse copies or defers the content of the final hits, because the response outlives the views.
 func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, query *searchQuery) (*querypb.SearchResponse, error) {
 	var verifier replica.RowVerifier
-	err := verifier.VerifyHits(hits)
+	verifyHits := verifier.VerifyHits
+	if query.output.omitsAttributes && len(query.output.attributeNames) == 0 && query.grouping == nil {
+		verifyHits = verifier.VerifyKeys
+	}
+	err := verifyHits(hits)
 	// The pages of a vector may have been evicted since its distance was computed.
 	for index := 0; query.output.includesVector && err == nil && index < len(hits); index++ {
 		err = verifier.VerifyVector(hits[index].StoredRow)

@@ -6,19 +6,11 @@ import (
 	"github.com/apache/arrow-go/v18/arrow"
 )
 
-// ChecksumRows returns a checksum of every byte that describes the rows [start, end), except for their
-// vectors. It accepts corrupt offsets.
-func (b *Batch) ChecksumRows(table *crc32.Table, start, end int) (checksum uint32) {
-	checksum = crc32.Checksum(arrow.GetBytes(b.Positions[start:end]), table)
-	checksum = crc32.Update(checksum, table, b.deleted[start/8:(end+7)/8])
-	if len(b.versions) > 0 {
-		checksum = crc32.Update(checksum, table, arrow.GetBytes(b.versions[start:end]))
-	}
-	for _, column := range [...]*binaryColumn{&b.keys, &b.attributes} {
-		checksum = crc32.Update(checksum, table, arrow.GetBytes(column.offsets[start:end+1]))
-		if first, last := int(column.offsets[start]), int(column.offsets[end]); 0 <= first && first <= last && last <= len(column.data) {
-			checksum = crc32.Update(checksum, table, column.data[first:last])
-		}
+// ChecksumFields returns a checksum of every byte that describes the rows, except for their vectors. It accepts corrupt offsets.
+func (b *Batch) ChecksumFields(table *crc32.Table) uint32 {
+	checksum := crc32.Checksum(b.deleted[:(b.RowCount()+7)/8], table)
+	for _, data := range b.AppendFieldRanges(nil, 0, b.RowCount()) {
+		checksum = crc32.Update(checksum, table, data)
 	}
 	return checksum
 }
@@ -38,10 +30,10 @@ func (b *Batch) AppendFieldRanges(ranges [][]byte, start, end int) [][]byte {
 	return ranges
 }
 
-// PrefetchRow loads a byte of the row from each column that ChecksumRows reads, and returns their meaningless sum.
+// PrefetchRow loads a byte of the row's version, key and attributes, and returns their meaningless sum.
 // It accepts corrupt offsets.
 func (b *Batch) PrefetchRow(row int) byte {
-	return byte(b.Positions[row]+b.GetVersion(row)) + b.deleted[row/8] + b.keys.loadFirstByte(row) + b.attributes.loadFirstByte(row)
+	return byte(b.GetVersion(row)) + b.keys.loadFirstByte(row) + b.attributes.loadFirstByte(row)
 }
 
 func (c *binaryColumn) loadFirstByte(row int) byte {

@@ -11,9 +11,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
-// checksumRowCount trades 4 bytes of heap per checksum against the bytes read to verify one row (journal/cache-scrub.md).
-const checksumRowCount = 8
-
 // PrefetchRowCount is the number of scattered rows whose cache misses a verification overlaps.
 const PrefetchRowCount = 32
 
@@ -22,62 +19,81 @@ var ErrCorrupt = errors.New("a mapped file is corrupt")
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
+// The record of a row has three checksums, so that a read verifies only the bytes that it uses (journal/cache-scrub.md).
+const (
+	vectorChecksumOffset = iota * crc32.Size
+	keyChecksumOffset
+	attributesChecksumOffset
+	checksumRecordSize
+)
+
 // rowChecksums protects the rows of a sealed batch or spilled chunk, whose pages can be evicted and read back changed.
 type rowChecksums struct {
 	rowCount int
-	// values[i] covers checksumRowCount rows from row i*checksumRowCount, except for their vectors.
-	values []uint32
-	// positionValues[i] covers the positions of panel i, so that a scan can exclude rows by position without reading their attributes.
+	// positionValues[i] covers the positions of panel i, so that a scan can exclude rows by position without reading their keys.
 	positionValues []uint32
-	// vectorValues is the output of encodeVectorChecksums. It may be mapped too, since corruption of it is also a mismatch.
-	vectorValues []byte
+	// records is the output of encodeChecksumRecords. It may be mapped too, since corruption of it is also a mismatch.
+	records []byte
 }
 
-// getVectorChecksumsSize is a multiple of vectorAlignment, so that any codes after the checksums stay aligned.
-func getVectorChecksumsSize(rowCount int) int {
-	return (rowCount*crc32.Size + vectorAlignment - 1) &^ (vectorAlignment - 1)
+// getChecksumRecordsSize is a multiple of vectorAlignment, so that any codes after the records stay aligned.
+func getChecksumRecordsSize(rowCount int) int {
+	return (rowCount*checksumRecordSize + vectorAlignment - 1) &^ (vectorAlignment - 1)
 }
 
-// encodeVectorChecksums returns a checksum per vector, so that verifying one reads no other row's vector.
-func encodeVectorChecksums(fields rowFields, vectors []byte, vectorSize int) []byte {
+func encodeChecksumRecords(fields rowFields, vectors []byte, vectorSize int) []byte {
 	rowCount := len(vectors) / vectorSize
-	encoded := make([]byte, 0, getVectorChecksumsSize(rowCount))
+	encoded := make([]byte, 0, getChecksumRecordsSize(rowCount))
 	for row := range rowCount {
-		encoded = binary.LittleEndian.AppendUint32(encoded, computeVectorChecksum(fields.getPosition(row), vectors[row*vectorSize:][:vectorSize]))
+		position, version, key, attributes := fields.readFields(row)
+		encoded = binary.LittleEndian.AppendUint32(encoded, computeVectorChecksum(position, vectors[row*vectorSize:][:vectorSize]))
+		encoded = binary.LittleEndian.AppendUint32(encoded, computeKeyChecksum(position, key))
+		encoded = binary.LittleEndian.AppendUint32(encoded, computeAttributesChecksum(version, attributes))
 	}
 	return encoded[:cap(encoded)]
 }
 
+// mixChecksum adds value to hash. Any odd multiplier makes that a bijection of each operand.
+func mixChecksum(hash, value uint64) uint64 { return (hash ^ value) * 0x9e3779b97f4a7c15 }
+
+func foldChecksum(hash uint64) uint32 { return uint32(hash ^ hash>>32) }
+
 // computeVectorChecksum includes the position, which locates a candidate's vector and decides its visibility.
 func computeVectorChecksum(position uint64, stored []byte) uint32 {
-	return vector.ComputeChecksum(uint32(position^position>>32), stored)
+	return vector.ComputeChecksum(foldChecksum(position), stored)
 }
 
-func computeRowChecksums(fields rowFields, rowCount int, vectorValues []byte) *rowChecksums {
-	c := &rowChecksums{
-		rowCount: rowCount, values: make([]uint32, (rowCount+checksumRowCount-1)/checksumRowCount),
-		positionValues: make([]uint32, (rowCount+vector.PanelRowCount-1)/vector.PanelRowCount), vectorValues: vectorValues,
+// computeKeyChecksum includes the length of key, which corrupt offsets change.
+func computeKeyChecksum(position uint64, key []byte) uint32 {
+	return crc32.Update(foldChecksum(mixChecksum(mixChecksum(0, position), uint64(len(key)))), checksumTable, key)
+}
+
+func computeAttributesChecksum(version uint64, attributes []byte) uint32 {
+	seed := foldChecksum(mixChecksum(mixChecksum(0, version), uint64(len(attributes))))
+	if len(attributes) == 0 {
+		return seed
 	}
+	return vector.ComputeChecksum(seed, attributes)
+}
+
+// newRowChecksums takes the output of encodeChecksumRecords.
+func newRowChecksums(fields rowFields, rowCount int, records []byte) *rowChecksums {
+	c := &rowChecksums{rowCount: rowCount, positionValues: make([]uint32, (rowCount+vector.PanelRowCount-1)/vector.PanelRowCount), records: records}
 	var positions [vector.PanelRowCount]uint64
 	for panel := range c.positionValues {
 		c.positionValues[panel] = readPanelPositions(fields, panel*vector.PanelRowCount, rowCount, &positions)
-	}
-	for index := range c.values {
-		c.values[index] = c.computeValue(fields, index)
 	}
 	return c
 }
 
 // readPanelPositions returns the checksum of the positions that it reads: those of the panel at firstRow, up to endRow.
 func readPanelPositions(fields rowFields, firstRow, endRow int, positions *[vector.PanelRowCount]uint64) uint32 {
-	// Any odd multiplier makes each step a bijection.
-	const multiplier = 0x9e3779b97f4a7c15
 	var hash uint64
 	for index := range min(endRow-firstRow, len(positions)) {
 		positions[index] = fields.getPosition(firstRow + index)
-		hash = (hash ^ positions[index]) * multiplier
+		hash = mixChecksum(hash, positions[index])
 	}
-	return uint32(hash>>32) ^ uint32(hash)
+	return foldChecksum(hash)
 }
 
 // ReadPanelPositions sets the positions of the rows of the panel at firstRow. View.GetCorruption returns the error if they have changed.
@@ -90,27 +106,20 @@ func (s *SourceRows) ReadPanelPositions(firstRow int, positions *[vector.PanelRo
 	}
 }
 
-func (c *rowChecksums) computeValue(fields rowFields, index int) uint32 {
-	start := index * checksumRowCount
-	return fields.ChecksumRows(checksumTable, start, min(start+checksumRowCount, c.rowCount))
-}
-
-// RowVerifier checks rows for the duration of one read. It does not check a block of fields twice in succession.
-// The zero value is ready for use.
+// RowVerifier checks rows. The zero value is ready for use.
 type RowVerifier struct {
-	lastChecksum *uint32
 	// prefetchSink keeps the compiler from removing the loads that only prefetch.
 	prefetchSink byte
 }
 
 // VerifyRow returns ErrCorrupt, after calling Config.ReportCorruption, if the row's stored bytes have changed.
 func (v *RowVerifier) VerifyRow(row StoredRow) error {
-	return v.verifyPartRow(row.part, row.row, row.view.reportCorruption)
+	return row.part.verifyRow(row.row, row.view.reportCorruption)
 }
 
-// VerifyFields is VerifyRow for the position, key and attributes only.
+// VerifyFields is VerifyRow for the position, version, key and attributes only.
 func (v *RowVerifier) VerifyFields(row StoredRow) error {
-	return v.verifyPartFields(row.part, row.row, row.view.reportCorruption)
+	return row.part.verifyFields(row.row, row.view.reportCorruption)
 }
 
 // VerifyVector is VerifyRow for the position and vector only.
@@ -122,7 +131,7 @@ func (v *RowVerifier) VerifyVector(row StoredRow) error {
 func (v *RowVerifier) VerifyVectors(rows []StoredRow) {
 	for _, row := range rows {
 		if checksums := row.part.checksums; checksums != nil {
-			v.prefetchSink += checksums.vectorValues[row.row*crc32.Size]
+			v.prefetchSink += checksums.records[row.row*checksumRecordSize]
 		}
 	}
 	for _, row := range rows {
@@ -146,7 +155,7 @@ func (p *part) prefetchVectorChecksum(row int) byte {
 	if p.checksums == nil {
 		return 0
 	}
-	return p.checksums.vectorValues[row*crc32.Size] + byte(p.getPosition(row))
+	return p.checksums.records[row*checksumRecordSize] + byte(p.getPosition(row))
 }
 
 // ReportCorruptCodes implements vector.Verifier.
@@ -163,6 +172,25 @@ func (v *RowVerifier) VerifyHits(hits []Hit) error {
 		}
 		for _, hit := range group {
 			if err := v.VerifyFields(hit.StoredRow); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// VerifyKeys is VerifyHits for the positions and keys only.
+func (v *RowVerifier) VerifyKeys(hits []Hit) error {
+	for group := range slices.Chunk(hits, PrefetchRowCount) {
+		for _, hit := range group {
+			if checksums := hit.part.checksums; checksums != nil {
+				if key := hit.GetKey(); len(key) > 0 {
+					v.prefetchSink += key[0] + checksums.records[hit.row*checksumRecordSize+keyChecksumOffset]
+				}
+			}
+		}
+		for _, hit := range group {
+			if err := hit.part.verifyKey(hit.row, hit.view.reportCorruption); err != nil {
 				return err
 			}
 		}
@@ -208,40 +236,50 @@ func (v *RowVerifier) VerifyPosition(view View, position uint64) error {
 func (v *RowVerifier) verifyPosition(l *layout, position uint64, reportCorruption func(error)) error {
 	p, row, isStored := l.locateRow(position)
 	if isStored {
-		return v.verifyPartRow(p, row, reportCorruption)
+		return p.verifyRow(row, reportCorruption)
 	}
 	err := fmt.Errorf("%w: live position %d is absent from its segment", ErrCorrupt, position)
 	reportCorruption(err)
 	return err
 }
 
-func (v *RowVerifier) verifyPartRow(p *part, row int, reportCorruption func(error)) error {
+func (p *part) verifyRow(row int, reportCorruption func(error)) error {
 	if err := p.verifyVector(row, reportCorruption); err != nil {
 		return err
 	}
-	return v.verifyPartFields(p, row, reportCorruption)
+	return p.verifyFields(row, reportCorruption)
 }
 
 func (p *part) verifyVector(row int, reportCorruption func(error)) error {
 	if p.checksums == nil {
 		return nil
 	}
-	actual := computeVectorChecksum(p.getPosition(row), p.block.GetStoredVector(row))
-	if expected := binary.LittleEndian.Uint32(p.checksums.vectorValues[row*crc32.Size:]); actual != expected {
-		return p.reportMismatch(row, actual, expected, reportCorruption)
-	}
-	return nil
+	return p.compareChecksum(row, vectorChecksumOffset, computeVectorChecksum(p.getPosition(row), p.block.GetStoredVector(row)), reportCorruption)
 }
 
-func (v *RowVerifier) verifyPartFields(p *part, row int, reportCorruption func(error)) error {
+// verifyKey also verifies the position.
+func (p *part) verifyKey(row int, reportCorruption func(error)) error {
 	if p.checksums == nil {
 		return nil
 	}
-	if expected := &p.checksums.values[row/checksumRowCount]; expected != v.lastChecksum {
-		if actual := p.checksums.computeValue(p.fields, row/checksumRowCount); actual != *expected {
-			return p.reportMismatch(row, actual, *expected, reportCorruption)
-		}
-		v.lastChecksum = expected
+	return p.compareChecksum(row, keyChecksumOffset, computeKeyChecksum(p.getPosition(row), p.fields.GetKey(row)), reportCorruption)
+}
+
+func (p *part) verifyFields(row int, reportCorruption func(error)) error {
+	if p.checksums == nil {
+		return nil
+	}
+	position, version, key, attributes := p.fields.readFields(row)
+	if err := p.compareChecksum(row, keyChecksumOffset, computeKeyChecksum(position, key), reportCorruption); err != nil {
+		return err
+	}
+	return p.compareChecksum(row, attributesChecksumOffset, computeAttributesChecksum(version, attributes), reportCorruption)
+}
+
+// compareChecksum compares actual with the checksum at offset in the record of row.
+func (p *part) compareChecksum(row, offset int, actual uint32, reportCorruption func(error)) error {
+	if expected := binary.LittleEndian.Uint32(p.checksums.records[row*checksumRecordSize+offset:]); actual != expected {
+		return p.reportMismatch(row, actual, expected, reportCorruption)
 	}
 	return nil
 }
@@ -254,12 +292,12 @@ func (p *part) reportMismatch(row int, actual, expected uint32, reportCorruption
 
 // verifyLowerBound reports corruption unless row is the first at or after position. That is true if it and its
 // predecessor are intact and enclose position, whichever other positions the search for it has read.
-func (v *RowVerifier) verifyLowerBound(p *part, row int, position uint64, reportCorruption func(error)) {
+func (p *part) verifyLowerBound(row int, position uint64, reportCorruption func(error)) {
 	if p.checksums == nil {
 		return
 	}
 	for neighbor := max(row-1, 0); neighbor < min(row+1, p.checksums.rowCount); neighbor++ {
-		if v.verifyPartFields(p, neighbor, reportCorruption) == nil && (p.getPosition(neighbor) < position) != (neighbor < row) {
+		if p.verifyKey(neighbor, reportCorruption) == nil && (p.getPosition(neighbor) < position) != (neighbor < row) {
 			reportCorruption(fmt.Errorf("%w: the positions around %d are out of order", ErrCorrupt, position))
 		}
 	}
@@ -271,7 +309,7 @@ func (l *layout) verifyCheckpointRows(reportCorruption func(error)) {
 	if len(l.chunks) > 0 {
 		p := &l.parts[len(l.parts)-len(l.chunks)]
 		_ = guardReplicaRead(reportCorruption, func() { // The report is the only handling.
-			new(RowVerifier).verifyLowerBound(p, p.startRow, p.firstPosition, reportCorruption)
+			p.verifyLowerBound(p.startRow, p.firstPosition, reportCorruption)
 		})
 	}
 }

@@ -92,7 +92,32 @@ func TestEveryCorruptByteOfASpilledRowIsDetected(t *testing.T) {
 				verifiedCount++
 			}
 		}
-		require.Greater(t, verifiedCount, rowCount/2, "corruption must affect only one block")
+		require.GreaterOrEqual(t, verifiedCount, rowCount-2, "the corruption at offset %d must not affect the verification of distant rows", offset)
+		data[offset] ^= 0x10
+	}
+}
+
+func TestVerifyKeysDetectsEveryCorruptKeyAndIgnoresAttributes(t *testing.T) {
+	const rowCount = 20
+	m := newModel(2, 0, 0)
+	for index := range rowCount {
+		m.log.Append(m.newInsert(index, index, 1+index%3))
+	}
+	r, data := newSpilledReplica(t, m, rowCount, func(error) {})
+	view := r.AcquireView()
+	defer view.Release()
+	hits := make([]replica.Hit, rowCount)
+	for index := range hits {
+		hits[index].StoredRow, _ = view.FindLiveRow(uint64(index + 1))
+	}
+
+	var verifier replica.RowVerifier
+	for offset := range data {
+		data[offset] ^= 0x10
+		for index, hit := range hits {
+			isIntact := hit.GetPosition() == uint64(index+1) && slices.Equal(hit.GetKey(), m.log.GetRow(uint64(index+1)).Key)
+			require.Equal(t, isIntact, verifier.VerifyKeys(hits[index:index+1]) == nil, "offset %d, row %d", offset, index)
+		}
 		data[offset] ^= 0x10
 	}
 }

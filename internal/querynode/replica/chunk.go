@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"encoding/binary"
-	"hash/crc32"
 	"iter"
 	"sort"
 	"sync/atomic"
@@ -236,14 +235,8 @@ func (c *Chunk) readVersion(fieldsEnd int) uint64 {
 	return binary.LittleEndian.Uint64(c.data[fieldsEnd-versionSize:])
 }
 
-// ChecksumRows returns a checksum of the slots, keys, attributes and versions of the rows [start, end). It accepts corrupt slots.
-func (c *Chunk) ChecksumRows(table *crc32.Table, start, end int) uint32 {
-	checksum := crc32.Checksum(c.data[start*slotSize:end*slotSize], table)
-	fieldsStart, _, _ := c.getFieldOffsets(end - 1)
-	if fieldsEnd := c.getFieldsEnd(start); fieldsStart <= fieldsEnd && fieldsEnd <= len(c.data) {
-		checksum = crc32.Update(checksum, table, c.data[fieldsStart:fieldsEnd])
-	}
-	return checksum
+func (c *Chunk) readFields(row int) (position, version uint64, key, attributes []byte) {
+	return c.getPosition(row), c.GetVersion(row), c.GetKey(row), c.GetAttributes(row)
 }
 
 // AppendFieldRanges implements rowFields. It accepts corrupt slots.

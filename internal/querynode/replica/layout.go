@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"fmt"
-	"hash/crc32"
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -17,13 +16,14 @@ type rowFields interface {
 	GetAttributes(row int) []byte
 	GetVersion(row int) uint64
 	getPosition(row int) uint64
+	// readFields combines the four methods above.
+	readFields(row int) (position, version uint64, key, attributes []byte)
 	// findRow returns the index of the first row at or after position, which must not precede the batch or chunk.
 	findRow(position uint64) (row int, isStored bool)
-	// PrefetchRow loads bytes that ChecksumRows will read. The result has no meaning, but keeps the loads.
+	// PrefetchRow loads bytes that readFields will read. The result has no meaning, but keeps the loads.
 	PrefetchRow(row int) byte
-	// AppendFieldRanges appends the memory that ChecksumRows reads.
+	// AppendFieldRanges appends the memory of the fields of the rows [start, end).
 	AppendFieldRanges(ranges [][]byte, start, end int) [][]byte
-	ChecksumRows(table *crc32.Table, start, end int) uint32
 }
 
 // part is the rows [startRow, endRow) of one sealed batch or growing chunk.

@@ -65,7 +65,6 @@ func (r *Replica) indexSegment(s *Segment) {
 // unindexDroppedRows removes the live rows of previous whose position the current layout does not store.
 // The writes that superseded them may have been compacted away too, as with a delete and its tombstone.
 func (r *Replica) unindexDroppedRows(previous *layout) {
-	var verifier RowVerifier
 	var previousKeys keyStore = verifyingKeyStore{previous, r.config.ReportCorruption}
 	for partIndex := range previous.parts {
 		p := &previous.parts[partIndex]
@@ -73,7 +72,7 @@ func (r *Replica) unindexDroppedRows(previous *layout) {
 			continue
 		}
 		for row, endRow := p.startRow, p.getEndRow(r.applied); row < endRow; row++ {
-			if verifier.verifyPartFields(p, row, r.config.ReportCorruption) != nil {
+			if p.verifyFields(row, r.config.ReportCorruption) != nil {
 				return
 			}
 			if position := p.getPosition(row); !r.superseded.contains(position) && !r.layout.storesSealedPosition(position) {

@@ -29,12 +29,13 @@ func (v *View) AppendRuns(runs []RowRun, start, end uint64) []RowRun {
 	return runs
 }
 
-// Prefetch requests the keys and attributes of the run that are not in the page cache from the disk. The caller must pass
+// Prefetch requests the keys, attributes and checksums of the run that are not in the page cache from the disk. The caller must pass
 // the result to pagecache.Evict once it has read the rows.
 func (r RowRun) Prefetch(missingPages [][]byte) [][]byte {
 	if r.part.checksums != nil {
 		var buffer [8][]byte
-		for _, data := range r.part.fields.AppendFieldRanges(buffer[:0], r.startRow, r.endRow) {
+		records := r.part.checksums.records[r.startRow*checksumRecordSize : r.endRow*checksumRecordSize]
+		for _, data := range r.part.fields.AppendFieldRanges(append(buffer[:0], records), r.startRow, r.endRow) {
 			missingPages = pagecache.Prefetch(missingPages, data)
 		}
 	}
@@ -43,9 +44,8 @@ func (r RowRun) Prefetch(missingPages [][]byte) [][]byte {
 
 // AppendLiveRows appends the live rows of the run. It verifies the fields of all its rows, whose positions decide which are live.
 func (r RowRun) AppendLiveRows(rows []StoredRow) ([]StoredRow, error) {
-	var verifier RowVerifier
 	for row := r.startRow; row < r.endRow; row++ {
-		if err := verifier.verifyPartFields(r.part, row, r.view.reportCorruption); err != nil {
+		if err := r.part.verifyFields(row, r.view.reportCorruption); err != nil {
 			return rows, err
 		}
 		if position := r.part.getPosition(row); r.start < position && position <= r.end && !r.view.superseded.contains(position) {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"hash/crc32"
 	"slices"
 	"sort"
 
@@ -33,15 +32,20 @@ func newSealedRows(batch *segment.Batch, vectorCount int) *sealedRows {
 }
 
 func (s *sealedRows) getBatchRow(row int) int {
+	if len(s.omissions) == 0 {
+		return row
+	}
 	omittedCount, _ := slices.BinarySearch(s.omissions, int32(row+1))
 	return row + omittedCount
 }
 
-func (s *sealedRows) getPosition(row int) uint64 {
+func (s *sealedRows) getPosition(row int) uint64 { return s.getBatchPosition(s.getBatchRow(row)) }
+
+func (s *sealedRows) getBatchPosition(batchRow int) uint64 {
 	if s.droppedCount == 0 {
-		return s.firstPosition + uint64(s.getBatchRow(row))
+		return s.firstPosition + uint64(batchRow)
 	}
-	return s.positions[s.getBatchRow(row)]
+	return s.positions[batchRow]
 }
 
 func (s *sealedRows) findRow(position uint64) (row int, isStored bool) {
@@ -91,10 +95,14 @@ func (s *sealedRows) GetAttributes(row int) []byte { return s.batch.GetAttribute
 
 func (s *sealedRows) GetVersion(row int) uint64 { return s.batch.GetVersion(s.getBatchRow(row)) }
 
-func (s *sealedRows) PrefetchRow(row int) byte { return s.batch.PrefetchRow(s.getBatchRow(row)) }
+func (s *sealedRows) PrefetchRow(row int) byte {
+	batchRow := s.getBatchRow(row)
+	return byte(s.getBatchPosition(batchRow)) + s.batch.PrefetchRow(batchRow)
+}
 
-func (s *sealedRows) ChecksumRows(table *crc32.Table, start, end int) uint32 {
-	return s.batch.ChecksumRows(table, s.getBatchRow(start), s.getBatchRow(end-1)+1)
+func (s *sealedRows) readFields(row int) (position, version uint64, key, attributes []byte) {
+	batchRow := s.getBatchRow(row)
+	return s.getBatchPosition(batchRow), s.batch.GetVersion(batchRow), s.batch.GetKey(batchRow), s.batch.GetAttributes(batchRow)
 }
 
 func (s *sealedRows) AppendFieldRanges(ranges [][]byte, start, end int) [][]byte {

@@ -23,7 +23,7 @@ type Segment struct {
 
 // GetBatchCodeSize returns the number of bytes that WriteSegmentCodes writes for a batch of rowCount vectors.
 func GetBatchCodeSize(space vector.Space, rowCount int) int {
-	return space.GetCodeSize(rowCount) + getVectorChecksumsSize(rowCount)
+	return space.GetCodeSize(rowCount) + getChecksumRecordsSize(rowCount)
 }
 
 // GetSegmentCodeSize returns the number of bytes that WriteSegmentCodes writes.
@@ -34,14 +34,14 @@ func GetSegmentCodeSize(space vector.Space, file *segment.File) (size int) {
 	return size
 }
 
-// WriteSegmentCodes writes the quantized codes and the vector checksums of every batch of file.
+// WriteSegmentCodes writes the quantized codes and the row checksums of every batch of file.
 func WriteSegmentCodes(output io.Writer, space vector.Space, file *segment.File) error {
 	for index := range file.Batches {
 		batch := &file.Batches[index]
 		if err := space.WriteCodes(output, batch.Vectors); err != nil {
 			return err
 		}
-		if _, err := output.Write(encodeVectorChecksums(newSealedRows(batch, batch.GetVectorCount()), batch.Vectors, space.GetVectorSize())); err != nil {
+		if _, err := output.Write(encodeChecksumRecords(newSealedRows(batch, batch.GetVectorCount()), batch.Vectors, space.GetVectorSize())); err != nil {
 			return err
 		}
 	}
@@ -54,7 +54,7 @@ func NewSegment(space vector.Space, description manifest.Segment, file *segment.
 	s := &Segment{description: description, data: file.Data, codes: codes}
 	for index := range file.Batches {
 		batch := &file.Batches[index]
-		s.batches, s.batchChecksums = append(s.batches, batch), append(s.batchChecksums, batch.ChecksumRows(checksumTable, 0, batch.RowCount()))
+		s.batches, s.batchChecksums = append(s.batches, batch), append(s.batchChecksums, batch.ChecksumFields(checksumTable))
 		if len(batch.Vectors) > 0 {
 			codeSize := GetBatchCodeSize(space, batch.GetVectorCount())
 			s.parts = append(s.parts, newSealedPart(space, batch, codes[:codeSize]))
@@ -73,14 +73,14 @@ func newSealedPart(space vector.Space, batch *segment.Batch, codes []byte) part 
 	return part{
 		fields:        rows,
 		block:         block,
-		checksums:     computeRowChecksums(rows, rowCount, codes[checksumsStart:]),
+		checksums:     newRowChecksums(rows, rowCount, codes[checksumsStart:]),
 		firstPosition: batch.Positions[0],
 		endRow:        rowCount,
 	}
 }
 
 func (s *Segment) verifyBatch(index int) error {
-	if actual := s.batches[index].ChecksumRows(checksumTable, 0, s.batches[index].RowCount()); actual != s.batchChecksums[index] {
+	if actual := s.batches[index].ChecksumFields(checksumTable); actual != s.batchChecksums[index] {
 		return fmt.Errorf("%w: batch %d of %s has checksum %08x, expected %08x", ErrCorrupt, index, s.description.GetName(), actual, s.batchChecksums[index])
 	}
 	return nil

@@ -49,7 +49,7 @@ func SpillChunks(chunks []*Chunk, scratch *[]byte, storeData func([]byte) ([]byt
 	spilled.block = vector.OpenBlock(merged.space, spilled.vectors, spilled.codes)
 	spilled.block.RecordCodeChecksums(merged.block)
 	spilled.fieldChecksum = merged.computeFieldChecksum()
-	spilled.checksums = computeRowChecksums(merged, merged.getRowCount(), encodeVectorChecksums(merged, merged.vectors, merged.vectorSize))
+	spilled.checksums = newRowChecksums(merged, merged.getRowCount(), encodeChecksumRecords(merged, merged.vectors, merged.vectorSize))
 	return spilled, nil
 }
 

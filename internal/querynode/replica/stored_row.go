@@ -28,9 +28,8 @@ func (v *View) FindStoredRow(position uint64) (_ StoredRow, isStored bool) {
 	p, row, isStored := v.layout.locateRow(position)
 	if !isStored && p != nil {
 		// The position is absent exactly if the row found is also the first after it.
-		var verifier RowVerifier
-		verifier.verifyLowerBound(p, row, position, v.reportCorruption)
-		verifier.verifyLowerBound(p, row, position+1, v.reportCorruption)
+		p.verifyLowerBound(row, position, v.reportCorruption)
+		p.verifyLowerBound(row, position+1, v.reportCorruption)
 	}
 	return StoredRow{p, v, row}, isStored
 }
@@ -39,19 +38,18 @@ func (v *View) FindStoredRow(position uint64) (_ StoredRow, isStored bool) {
 // positions by which it omits rows, and the caller verifies the yielded rows.
 func (v *View) IterateLiveRows(start, end uint64) iter.Seq[StoredRow] {
 	return func(yield func(StoredRow) bool) {
-		var verifier RowVerifier
 		for index := range v.layout.parts {
 			p := &v.layout.parts[index]
 			firstPosition := max(start+1, p.firstPosition)
 			row, _ := p.fields.findRow(firstPosition)
-			verifier.verifyLowerBound(p, row, firstPosition, v.reportCorruption)
+			p.verifyLowerBound(row, firstPosition, v.reportCorruption)
 			for endRow := p.getEndRow(v.applied); row < endRow; row++ {
 				position := p.getPosition(row)
 				if position <= end && !v.superseded.contains(position) {
 					if !yield(StoredRow{p, v, row}) {
 						return
 					}
-				} else if verifier.verifyPartFields(p, row, v.reportCorruption) != nil || position > end {
+				} else if p.verifyKey(row, v.reportCorruption) != nil || position > end {
 					return
 				}
 			}
@@ -88,8 +86,14 @@ func (r StoredRow) GetVector() []float32 {
 	return r.GetVectorType().Decode(r.GetStoredVector(), new([]float32))
 }
 
-// PrefetchFields starts to load the row's key and attributes. The result has no meaning, but keeps the loads.
-func (r StoredRow) PrefetchFields() byte { return r.part.fields.PrefetchRow(r.row) }
+// PrefetchFields starts to load the row's key, attributes and checksums. The result has no meaning, but keeps the loads.
+func (r StoredRow) PrefetchFields() byte {
+	sum := r.part.fields.PrefetchRow(r.row)
+	if r.part.checksums != nil {
+		sum += r.part.checksums.records[r.row*checksumRecordSize+keyChecksumOffset]
+	}
+	return sum
+}
 
 // PrefetchFollowingVectors starts to read up to rowCount vectors from the row's on, if they are in a file.
 func (r StoredRow) PrefetchFollowingVectors(rowCount int) {
