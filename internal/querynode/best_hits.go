@@ -32,7 +32,7 @@ func (h *distanceHeap) Pop() (last any) {
 	return last
 }
 
-// collectHits returns the distance above which no hit can be among the best.
+// collectHits returns the distance above which no hit can be among the best. A hit at that distance may be passed again.
 func (b *bestHits) collectHits(hits []replica.Hit) (maxDistance float32) {
 	for _, hit := range hits {
 		if len(b.distances) < b.topK {
@@ -57,6 +57,16 @@ func (b *bestHits) getMaxDistance() float32 {
 	return b.distances[0]
 }
 
+// countTiedHits returns how many of the best hits have the distance of the last.
+func (b *bestHits) countTiedHits() (count int) {
+	for _, distance := range b.distances {
+		if distance == b.distances[0] {
+			count++
+		}
+	}
+	return count
+}
+
 // removeHits removes those above the bound. If more than maxCount remain, it leaves the best topK in order.
 func (b *bestHits) removeHits(maxCount int) {
 	maxDistance := b.getMaxDistance()
@@ -64,6 +74,7 @@ func (b *bestHits) removeHits(maxCount int) {
 		// Corruption could make a row lose a tie. View.GetCorruption returns the error.
 		_ = new(replica.RowVerifier).VerifyKeys(b.hits)
 		slices.SortFunc(b.hits, compareHits)
+		b.hits = slices.Compact(b.hits)
 		b.hits = b.hits[:min(len(b.hits), b.topK)]
 	}
 }

@@ -19,8 +19,6 @@ const (
 // errRangesTooCostly means that the term index lacks a column, or that it leaves too many rows to the filter.
 var errRangesTooCostly = errors.New("the ranges of the order have too many candidates")
 
-var keyColumn = termquery.Column{Name: termquery.KeyColumnName, Kind: termquery.KindValues}
-
 // rangeReader reads the candidates of an orderedScan in consecutive ranges of its order, until those have filled the page.
 // Rows with one value are divided by ranges of their keys if they are many. A page therefore costs about its own rows.
 //
@@ -110,15 +108,9 @@ func (r *rangeReader) readEqualValues(ctx context.Context, equal *termquery.Sele
 	}
 	// The terms of the keys that are times follow those of the others, so each kind has its own ranges.
 	for _, remaining := range termquery.ListStringRangesAfter(startKey) {
-		earlierCount := r.matchCount
-		for rowCount, hasBound := r.getFirstRowCount(lookup), true; hasBound && r.matchCount-earlierCount < r.first.Count; rowCount *= rangeGrowth {
-			var bound string
-			keys := remaining
-			if bound, hasBound = r.lookup.terms.FindBound(keyColumn, remaining, false, rowCount); hasBound {
-				keys, remaining = remaining.SplitAt(bound, false)
-				keys = keys.Join(termquery.NewSingleValueRange(bound))
-			}
-			if err := r.readSelected(ctx, termquery.Intersect(equal, keys.SelectScalars(keyColumn))); err != nil {
+		ranges, earlierCount := newKeyRanges(r.lookup.terms, remaining, r.getFirstRowCount(lookup)), r.matchCount
+		for ranges.hasMore && r.matchCount-earlierCount < r.first.Count {
+			if err := r.readSelected(ctx, termquery.Intersect(equal, ranges.selectNext())); err != nil {
 				return err
 			}
 		}

@@ -3,6 +3,7 @@ package querynode
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -54,13 +55,28 @@ type textSearch struct {
 	best     hitCollector
 	minScore float32
 	hits     []replica.Hit
+	// addedCount counts the rows that best has received.
+	addedCount int
+	// ties is nil if the rows with minScore are read like all others.
+	ties *tiedRows
 }
 
 // findTextHits returns the best query.TopK matches of query.text that pass the filter and the grouping of query. The distance of
 // each is its negated score. views are those of coverage, and the caller holds them and core. The error is a gRPC status.
-func findTextHits(ctx context.Context, core *scheduler.Core, query *searchQuery, coverage *querypb.Coverage, views []*replica.View) (hits []replica.Hit, _ searchCost, _ error) {
+func findTextHits(ctx context.Context, core *scheduler.Core, query *searchQuery, coverage *querypb.Coverage, views []*replica.View) ([]replica.Hit, searchCost, error) {
 	lookup := lookUpTerms(query.terms, query.filter.getSelector(), coverage, views)
 	defer lookup.release()
+	hits, cost, err := rankText(ctx, core, query, lookup, query.grouping == nil)
+	if errors.Is(err, errKeyOrderTooCostly) {
+		var secondCost searchCost
+		hits, secondCost, err = rankText(ctx, core, query, lookup, false)
+		cost.add(secondCost)
+	}
+	return hits, cost, cmp.Or(checkFilterResult(ctx, query.filter), convertCorruption(err), lookup.checkIndex(), checkCorruption(views))
+}
+
+// rankText is one attempt of findTextHits. Only with skipsTies, which excludes a grouping, can it return errKeyOrderTooCostly.
+func rankText(ctx context.Context, core *scheduler.Core, query *searchQuery, lookup *termLookup, skipsTies bool) (hits []replica.Hit, _ searchCost, _ error) {
 	ranking := query.terms.StartRanking(query.text.Query, lookup.applied)
 	defer ranking.Release()
 	if err := checkTextCoverage(ranking, lookup.views); err != nil {
@@ -69,17 +85,21 @@ func findTextHits(ctx context.Context, core *scheduler.Core, query *searchQuery,
 	search := &textSearch{query: query, lookup: lookup, core: core, verifier: newFieldVerifier(core, false), best: &bestHits{topK: query.TopK}}
 	if query.grouping != nil {
 		search.best = &newCandidateScorer(nil, query).best
+	} else if skipsTies {
+		search.ties = &tiedRows{maxCount: computeMaxTieCount(query.TopK, lookup.liveRowCount)}
 	}
 	err := replica.GuardReads(lookup.iterateViews(), func() error {
 		if err := search.addIndexedRows(ctx, ranking); err != nil {
+			return err
+		}
+		if err := search.addTies(ctx, ranking); err != nil {
 			return err
 		}
 		err := search.addUncoveredRows(ctx, ranking.GetUncoveredRanges())
 		hits = search.best.appendResult(nil)
 		return err
 	})
-	err = cmp.Or(checkFilterResult(ctx, query.filter), convertCorruption(err), checkRanking(ranking), lookup.checkIndex(), checkCorruption(views))
-	return hits, searchCost{entryCount: ranking.GetDecodedCount()}, err
+	return hits, searchCost{entryCount: ranking.GetDecodedCount()}, cmp.Or(err, checkRanking(ranking))
 }
 
 // addIndexedRows scores the rows of the filter if those are few. Otherwise it ranks the matches, and tests the filter on the best.
@@ -102,6 +122,9 @@ func (s *textSearch) addIndexedRows(ctx context.Context, ranking *termindex.Rank
 	}
 	for hasMore := true; hasMore && err == nil; {
 		var candidates []termindex.ScoredRow
+		if s.ties != nil && s.ties.omitsRows(s.minScore) {
+			ranking.SkipTies(s.minScore)
+		}
 		candidates, hasMore = ranking.FindNextRows(s.minScore)
 		err = s.addCandidates(ctx, candidates)
 	}
@@ -126,8 +149,9 @@ func (s *textSearch) addCandidates(ctx context.Context, candidates []termindex.S
 		for index, candidate := range group {
 			if candidate.Score < s.minScore || selected>>index&1 == 0 {
 				continue
-			}
-			if row, isLive := s.lookup.views[candidate.ID.GetShardIndex()].FindLiveRow(candidate.ID.GetPosition()); isLive {
+			} else if candidate.Score == s.minScore && s.ties != nil {
+				s.ties.addCandidate(candidate)
+			} else if row, isLive := s.lookup.views[candidate.ID.GetShardIndex()].FindLiveRow(candidate.ID.GetPosition()); isLive {
 				if err := s.addRow(ctx, row, candidate.Score); err != nil {
 					return err
 				}
@@ -149,7 +173,7 @@ func (s *textSearch) addRow(ctx context.Context, row replica.StoredRow, score fl
 }
 
 func (s *textSearch) collectHits() {
-	if len(s.hits) > 0 {
+	if s.addedCount += len(s.hits); len(s.hits) > 0 {
 		s.minScore, s.hits = max(-s.best.collectHits(s.hits), s.minScore), s.hits[:0]
 	}
 }

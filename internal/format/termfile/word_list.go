@@ -130,6 +130,15 @@ func (l *WordList) GetBounds() (maxFrequency uint8, minCost float32) {
 	return l.entry.maxFrequency, float32(l.entry.minCost) * l.costFactor
 }
 
+// ComputeMaxCost returns a maxCost with which AppendPostings keeps every posting with frequency in a row of at most length words, and
+// as few others as the stored costs allow. It is at least the minCost of GetBounds if the list has such a posting.
+func (l *WordList) ComputeMaxCost(frequency uint8, length uint16) float32 {
+	if l.entry.blocksWordIndex == 0 {
+		return math.MaxFloat32
+	}
+	return (float32(encodeCost(ComputeCost(frequency, length, l.file.footer.getMeanLength()))) + 0.5) * l.costFactor
+}
+
 func (l *WordList) readBlockEntry(block uint32) uint64 {
 	entry, mismatch := readWord(l.file.words, l.entry.blocksWordIndex+int(block))
 	l.file.checkMismatch(mismatch)

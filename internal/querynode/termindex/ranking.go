@@ -35,6 +35,8 @@ type Ranking struct {
 	termIndex, sourceIndex int
 	nextRow                uint32
 	decodedCount           int
+	// skippedScore is that of SkipTies. strictMaxCost is its bound for the next step, or 0 if that has not been computed.
+	skippedScore, strictMaxCost float32
 
 	rankingBuffers
 }
@@ -198,12 +200,25 @@ func (r *Ranking) FindNextRows(minScore float32) (rows []ScoredRow, hasMore bool
 	return r.scoredRows, r.hasMore()
 }
 
+// SkipTies lets FindNextRows omit the rows with exactly score, which must be the next minScore.
+func (r *Ranking) SkipTies(score float32) {
+	if score != r.skippedScore {
+		r.skippedScore, r.strictMaxCost = score, 0
+	}
+}
+
 func (r *Ranking) hasMore() bool { return len(r.sources) > 0 && r.termIndex < r.countLeadingTerms() }
 
 func (r *Ranking) runStep(source *textSource, minScore float32) {
 	term, weight, minBound, b := &source.terms[r.termIndex], r.query.Terms[r.termIndex].Weight, minScore*roundingMargin, &r.batch
-	if term.list == nil || term.maxScoreSum < minBound || r.nextRow >= source.getRowCount() {
-		if r.sourceIndex, r.nextRow = (r.sourceIndex+1)%len(r.sources), 0; r.sourceIndex == 0 {
+	isFinished := term.list == nil || term.maxScoreSum < minBound || r.nextRow >= source.getRowCount()
+	if !isFinished && r.skippedScore > 0 && r.strictMaxCost == 0 {
+		r.strictMaxCost = source.computeStrictMaxCost(r.query, r.termIndex, r.skippedScore)
+		_, minCost := term.list.GetBounds()
+		isFinished = r.strictMaxCost < minCost
+	}
+	if isFinished {
+		if r.sourceIndex, r.nextRow, r.strictMaxCost = (r.sourceIndex+1)%len(r.sources), 0, 0; r.sourceIndex == 0 {
 			r.termIndex++
 		}
 		return
@@ -211,6 +226,9 @@ func (r *Ranking) runStep(source *textSource, minScore float32) {
 	maxCost := float32(math.Inf(1))
 	if minOwnScore := minBound - source.terms[r.termIndex+1].maxScoreSum; minOwnScore > 0 {
 		maxCost = textquery.ComputeMaxCost(weight, minOwnScore)
+	}
+	if r.skippedScore > 0 {
+		maxCost = min(maxCost, r.strictMaxCost)
 	}
 	start, end := source.findReadRows(r.nextRow, term.list.GetCount(), r.applied)
 	if r.nextRow = start; start == end {

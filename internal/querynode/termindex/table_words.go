@@ -96,6 +96,11 @@ func (l *memtableWordList) GetBounds() (maxFrequency uint8, minCost float32) {
 	return l.maxFrequency, l.minCost
 }
 
+// ComputeMaxCost adds half a word to length, which covers the rounding errors of AppendPostings.
+func (l *memtableWordList) ComputeMaxCost(frequency uint8, length uint16) float32 {
+	return termfile.ComputeCost(frequency, length, l.meanLength) + termfile.LengthInfluence/(2*l.meanLength*float32(frequency))
+}
+
 func (l *memtableWordList) readFrequency(row uint32) uint8 {
 	if l.maxFrequency == 1 {
 		return 1

@@ -12,6 +12,7 @@ import (
 type wordList interface {
 	GetCount() int
 	GetBounds() (maxFrequency uint8, minCost float32)
+	ComputeMaxCost(frequency uint8, length uint16) float32
 	AppendPostings(rows []uint32, frequencies []uint8, start, end uint32, maxCost float32, minCount int) (_ []uint32, _ []uint8, next uint32)
 	ReadFrequencies(rows []uint32, frequencies []uint8)
 }
