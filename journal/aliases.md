@@ -32,4 +32,3 @@ caller which other names exist. A request type without a collection is denied, s
   A plain caller that sends it keeps writing to that target after a switch, so describe the alias again before each new call.
 - If the API key covers the alias but not the former target, a write to that target changes nothing. It succeeds if all of its rows had already committed, and otherwise fails with 403, or 404 for a `producer`.
 - A read ignores the tokens of other targets, so it sees its own writes only in the collection that it reads.
-- A target cannot be dropped until its aliases are switched or deleted.

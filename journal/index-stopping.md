@@ -205,3 +205,8 @@ Nodes that follow a [plan](search-plan.md) take no samples, and gain nothing.
 
 The slope below the default target is 0.75: the hardest cells then have 0.84-0.88 for a target of 0.8. On a small collection, the first lists already hold nearly all neighbors, and a top 10 with a target of 0.5 had 0.987.
 `TestMeasuredRecallDescribesTheSearchesOfAllGateways` needs a recall below 0.99, so it asks for 50 hits.
+
+## Unclustered rows, measured again
+
+The manual once warned that vectors without clusters can fall short of the target. In one run of `veclog bench recall --vectors FILE` on standard normal rows of 64 dimensions (about 200,000, normalized),
+held-out queries had a recall of 0.981 for the top 10 and 0.990 for the top 100, and none was below 0.5. They scanned 188,000 and 243,000 entries, so the manual now warns of the cost instead.

@@ -59,7 +59,7 @@ its machine is removed. The cost is that a reused name needs `veclog drain --can
 
 ## When replicas move
 
-One failed node needs no operator. Log nodes elect new leaders and gateways choose other replicas, without the coordinator. A node's lease ends after 3 s. A flush node's shards then move, and
+A node's lease ends after 3 s. A flush node's shards then move, and
 the replicas of a log or query node are rebuilt elsewhere after `--replacement-delay` (10 s). A large query node gets 5 s for each GB of its segments, up to 10 minutes, so that a reboot moves nothing; drain it if it will not return.
 A shard whose query replicas are all down is loaded on another node at once. That move is canceled if a replica returns first.
 

@@ -107,6 +107,6 @@ A recall that is 0.07 too low takes about 40 samples to notice, and one that is 
 
 Some searches keep their recall but cost more:
 
-- A query from a topic that the training has not seen costs 10 to 25 times as much, until the topic has some thousand rows and the index [absorbs it](../docs/design.md#training). Searches can queue meanwhile.
+- A query from a topic that the training has not seen cost 10 to 25 times as much before [drifted blocks](index-drifted-search.md), until the topic has some thousand rows and the index [absorbs it](../docs/design.md#training). Searches can queue meanwhile.
 - Under `dot`, a target of 0.99 costs more than under the other metrics: about 1.5 times the lists and 3.5 times the exact distances.
 - A lone `exact` search takes about four times as long as in a collection without an index.
