@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/test/harness"
@@ -233,7 +234,7 @@ func TestRangeThatExcludesTheQuerysSurroundingsUsesCachedEntries(t *testing.T) {
 	}
 	slices.Sort(prices)
 	foundCount, searchCount := 0, 0
-	for ; m.sumListMetric("cached_term_searches_total") < 30; searchCount++ {
+	for ; m.sumListMetric("cached_term_searches_total") < 120; searchCount++ {
 		require.Less(t, searchCount, 200, "the searches do not use cached entries")
 		minPrice := prices[catalogKeyCount/2+m.random.IntN(catalogKeyCount/20)]
 		filter := catalogFilter{fmt.Sprint("attributes.price >= ", minPrice), func(row catalogRow) bool { return row.price >= minPrice }}
@@ -242,7 +243,20 @@ func TestRangeThatExcludesTheQuerysSurroundingsUsesCachedEntries(t *testing.T) {
 		// These keys are new, because overwrites would start sweeps, and each sweep discards the cache.
 		writeRows(len(m.rows), m.random.IntN(1000), drawRow, keepPrice)
 		query := client.Query{Vector: drawNearCenter(), TopK: topK, Filter: filter.expression}
-		expected, hits := m.listMatches(filter, query.Vector)[:topK], m.runSearch(query).Hits
+		// Concurrent searches fill the cache together.
+		var others errgroup.Group
+		for range 3 {
+			others.Go(func() error {
+				result, err := m.cluster.Client.Search(t.Context(), m.Name, query)
+				if err == nil && result.Hits[0].Key != strconv.Itoa(catalogKeyCount) {
+					err = fmt.Errorf("the first hit is %s, expected the newest row near the query", result.Hits[0].Key)
+				}
+				return err
+			})
+		}
+		hits := m.runSearch(query).Hits
+		require.NoError(t, others.Wait())
+		expected := m.listMatches(filter, query.Vector)[:topK]
 		require.Len(t, hits, topK)
 		require.Equal(t, strconv.Itoa(catalogKeyCount), hits[0].Key, "search %d", searchCount)
 		for _, hit := range hits {

@@ -39,6 +39,8 @@ const (
 	maxCodeAge, maxRewrittenShare = 30 * time.Minute, 0.3
 	// One search adds at most maxAddedTermCount terms, and starts none after it has listed maxListedRowCount rows.
 	maxAddedTermCount, maxListedRowCount = 8, 1 << 17
+	// Up to maxListerCount searches list terms at once. The others are several times costlier until the cache is complete, as after an extension.
+	maxListerCount = 4
 	// Listing maxCachedRowCount rows delays a search by about 0.2 s. Testing rows is cheap for a term on over one in minCachedTermRatio of them.
 	maxCachedRowCount, minCachedTermRatio = 4 << 20, 6
 )
@@ -48,6 +50,8 @@ type termCodeCache struct {
 	columns *lru.Cache[codedColumnKey, *codedColumn]
 	// updateMutex lets one search at a time change the cache. No search waits for it.
 	updateMutex sync.Mutex
+	// listerCount counts the searches that have pending terms. It rises only under updateMutex.
+	listerCount atomic.Int32
 }
 
 func newTermCodeCache() *termCodeCache {
@@ -124,6 +128,17 @@ type codedTerm struct {
 	postings.CodedTerm
 	// minPositions is indexed by shard, and replaces shardMark.minPosition if that is lower. It is notCovered for a shard whose rows the term lacks.
 	minPositions []uint64
+	// A term enters the column before its rows up to the marks are listed, so that it gets the later rows from whichever search raises the marks.
+	// It serves no search while isPending is set. If the listing fails, hasFailed is set too, and a later search replaces the term.
+	isPending, hasFailed atomic.Bool
+}
+
+// pendingTerm is a term whose rows above floors are still to be added to codes.
+type pendingTerm struct {
+	*codedTerm
+	codes   *postings.EntryCodes
+	matches *termindex.Matches
+	floors  []uint64
 }
 
 const notCovered = math.MaxUint64
@@ -135,6 +150,7 @@ type codeSearch struct {
 	applied                        []uint64
 	usesBuckets                    bool
 	addedTermCount, listedRowCount int
+	pendingTerms                   []pendingTerm
 }
 
 // SelectCachedTerms returns entries that include those of matches, which is the lookup of selector at applied and covers every row.
@@ -209,8 +225,7 @@ func (s *codeSearch) findColumn(selector *termquery.Selector) *codedColumn {
 	column, lag := s.loadColumn(codedColumnKey{selector.Column, s.usesBuckets})
 	isUsable, isComplete := s.checkTerms(column, selector)
 	if (isUsable && lag >= minCatchUpCount || !isComplete) && cache.updateMutex.TryLock() {
-		defer cache.updateMutex.Unlock()
-		column = s.updateColumn(selector)
+		column = s.updateAndListTerms(selector)
 		isUsable, _ = s.checkTerms(column, selector)
 	}
 	if !isUsable {
@@ -244,6 +259,8 @@ func (s *codeSearch) checkTerms(column *codedColumn, selector *termquery.Selecto
 	isUsable, isComplete = true, true
 	for bounds := range slices.Chunk(column.listBounds(selector), 2) {
 		switch term := column.terms[bounds[0]]; {
+		case term != nil && term.isPending.Load():
+			isUsable, isComplete = false, isComplete && !term.hasFailed.Load()
 		case term == nil:
 			isUsable, isComplete = false, column.termByteCount >= termCacheSize
 		case term.Lists == nil:
@@ -260,6 +277,32 @@ func (s *codeSearch) checkTerms(column *codedColumn, selector *termquery.Selecto
 		isUsable = isUsable && (applied == 0 || applied >= column.marks[shardIndex].minPosition)
 	}
 	return isUsable, isComplete
+}
+
+// updateAndListTerms is updateColumn, after which it unlocks updateMutex and lists the rows of the terms that it has added.
+func (s *codeSearch) updateAndListTerms(selector *termquery.Selector) *codedColumn {
+	cache := s.layers.termCodes
+	// An unreadable page of a row ends the search with a panic.
+	defer func() {
+		for _, term := range s.pendingTerms {
+			term.hasFailed.Store(term.isPending.Load())
+			term.matches.Release()
+		}
+		cache.listerCount.Add(-int32(min(len(s.pendingTerms), 1)))
+		s.pendingTerms = nil
+	}()
+	column := func() *codedColumn {
+		defer cache.updateMutex.Unlock()
+		return s.updateColumn(selector)
+	}()
+	for _, term := range s.pendingTerms {
+		term.matches.VisitRows(term.floors, func(rows []termindex.RowID) bool {
+			term.codes.AddRows(s.layers.lists, s.searcher.slots, rows, func(int) *postings.CodedTerm { return &term.CodedTerm })
+			return true
+		})
+		term.isPending.Store(term.matches.GetError() != nil)
+	}
+	return column
 }
 
 // updateColumn raises the marks to the search's views, and adds some of the missing terms of selector. It needs updateMutex.
@@ -284,7 +327,8 @@ func (s *codeSearch) updateColumn(selector *termquery.Selector) *codedColumn {
 		return nil
 	}
 	for bounds := range slices.Chunk(column.listBounds(selector), 2) {
-		if column.updateCount < minUpdateCount || s.addedTermCount == maxAddedTermCount || s.listedRowCount >= maxListedRowCount {
+		if column.updateCount < minUpdateCount || s.addedTermCount == maxAddedTermCount || s.listedRowCount >= maxListedRowCount ||
+			len(s.pendingTerms) == 0 && cache.listerCount.Load() >= maxListerCount {
 			break
 		}
 		single := &termquery.Selector{Column: selector.Column, Bounds: bounds}
@@ -339,39 +383,39 @@ func (s *codeSearch) addNewRows(column *codedColumn, rowIDs []termindex.RowID, r
 	return true
 }
 
-// addTerm adds the rows of selector, a lookup of one term or bucket, in the shards whose marks are at the search's views.
+// addTerm adds the term or bucket of selector, with a pending listing of the shards whose marks are at the search's views.
 func (s *codeSearch) addTerm(column *codedColumn, selector *termquery.Selector) {
 	s.addedTermCount++
 	matches := s.terms.Lookup(selector, s.applied)
-	defer matches.Release()
+	if len(matches.GetUncoveredRanges()) > 0 || matches.GetError() != nil {
+		matches.Release()
+		return
+	}
 	listCount, previous := s.layers.codebook.ListCount(), column.terms[selector.Bounds[0]]
 	term := &codedTerm{}
 	switch {
-	case len(matches.GetUncoveredRanges()) > 0:
-		return
 	case previous != nil:
-		term = &codedTerm{previous.CodedTerm, slices.Clone(previous.minPositions)}
+		term.CodedTerm = previous.CodedTerm
 	case matches.GetMaxCount() <= maxCachedRowCount && matches.EstimateCount() <= s.liveRowCount/minCachedTermRatio:
-		term = &codedTerm{
-			postings.CodedTerm{Code: uint8(postings.FirstCode + column.codedTermCount%postings.CodeCount), Lists: make([]atomic.Uint64, (listCount+63)/64)},
-			slices.Repeat([]uint64{notCovered}, len(column.marks)),
-		}
+		term.CodedTerm = postings.CodedTerm{Code: uint8(postings.FirstCode + column.codedTermCount%postings.CodeCount), Lists: make([]atomic.Uint64, (listCount+63)/64)}
 	}
-	if term.Lists != nil {
+	if term.Lists == nil {
+		matches.Release()
+	} else {
+		if term.minPositions = slices.Repeat([]uint64{notCovered}, len(column.marks)); previous != nil && !previous.isPending.Load() {
+			copy(term.minPositions, previous.minPositions)
+		}
 		floors := slices.Clone(s.applied)
 		for shardIndex, applied := range s.applied {
 			if term.minPositions[shardIndex] == notCovered && applied > 0 && applied == column.marks[shardIndex].position {
 				floors[shardIndex], term.minPositions[shardIndex] = 0, applied
+				s.listedRowCount += int(matches.EstimateCount())/s.shardCount + 1
 			}
 		}
-		matches.VisitRows(floors, func(rows []termindex.RowID) bool {
-			column.codes.AddRows(s.layers.lists, s.searcher.slots, rows, func(int) *postings.CodedTerm { return &term.CodedTerm })
-			s.listedRowCount += len(rows)
-			return true
-		})
-	}
-	if matches.GetError() != nil {
-		return
+		if term.isPending.Store(true); len(s.pendingTerms) == 0 {
+			s.layers.termCodes.listerCount.Add(1)
+		}
+		s.pendingTerms = append(s.pendingTerms, pendingTerm{term, column.codes, matches, floors})
 	}
 	if previous == nil {
 		const mapEntrySize = 128

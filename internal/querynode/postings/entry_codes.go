@@ -3,6 +3,7 @@ package postings
 import (
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
@@ -72,14 +73,15 @@ type overflowSet [4]atomic.Uint64
 func (o *overflowSet) getEntryIndex() int { return int(o[0].Load() % (1 << FirstCode)) }
 
 // EntryCodes holds the rows of some terms by list: two bytes for each entry, and a set for a group with more terms, name the terms of its rows. A search tests those in
-// place of the rows, and lists none. One writer may add rows while searches read.
+// place of the rows, and lists none. It is safe for concurrent use.
 //
 // A rewrite of a list moves its entries, so searches then scan all of that list.
 type EntryCodes struct {
 	lists            []codedList
 	placementVersion uint64
 	byteCount        atomic.Int64
-	// prefetchSink keeps the loads with which the writer prefetches.
+	// writerMutex is held for one batch of entries, which is located before. prefetchSink keeps the loads with which its holder prefetches.
+	writerMutex  sync.Mutex
 	prefetchSink uint64
 }
 
@@ -173,6 +175,8 @@ func (c *EntryCodes) AddRows(l *Lists, slots []Slot, rows []termindex.RowID, get
 
 // addEntries takes the period of the locator's indexes. Its short loops let the CPU overlap the cache misses of all entries.
 func (c *EntryCodes) addEntries(entries []codedEntry, period int) {
+	c.writerMutex.Lock()
+	defer c.writerMutex.Unlock()
 	for _, entry := range entries {
 		c.prefetchSink += uint64(len(c.lists[entry.getList()].words.loadElements()))
 	}
