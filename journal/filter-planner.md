@@ -8,6 +8,8 @@ The [term index](term-index.md) knows the matches, but a search must still combi
 All times are the query node's CPU time from `veclog bench marketplace --filter-costs`, on four or eight cores of a heavily loaded Zen 5 VM. The same binary varied by up to 1.5 times between runs,
 and most cells ran once, so only differences above that are evidence. No run had more than 5 million rows.
 
+[filter-costs](filter-costs.md) has the later changes to these thresholds and codes, and the current results.
+
 ## The roofline
 
 A scattered load costs 25-45 ns here even when 128 are independent, and about 250 ns when it is dependent. Every method is a number of such loads:
