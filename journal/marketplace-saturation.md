@@ -27,4 +27,4 @@ The guess did explain part of the searches. A collection stopped a node for 5 to
 A large node now lets its heap grow by up to four times as much between collections, within the memory that its budget already reserved for garbage. The price is that memory: the heap's peak rose from 0.55 to 1.3 GB in the third run.
 
 Fewer search cores gained most, but two query nodes share a machine only in `veclog dev` and the benchmarks, and one of them needs all cores when its mirror fails. It was not adopted.
-A limit that follows the delay of runnable threads might serve both cases.
+A limit that follows the delay of runnable threads might serve both cases, and [was built later](marketplace-tail.md) for long searches.

@@ -21,6 +21,9 @@ With 24 vCPUs busy, any burst of more than three cores therefore delays everythi
 
 The first guess for the stalls was compaction, because they seemed to recur with the seals.
 
+Together with the changes of filters and extensions of the same period, these took the findable p99 from 0.8-1.3 s to [304-384 ms](marketplace-time.md). Settling still ended 10 s after the second extension in a later run.
+The limit on long searches may cost some filtered searches on a saturated machine; that was not measured.
+
 ## CPU time
 
 Four settings were switched at random every half second of one run of 70 s, with 2,500 searches/s, a tenth filtered, and 21.8 busy cores. Cells are the coefficients of a regression, in cores.
@@ -40,7 +43,7 @@ The latencies are within their noise of 2.4 ms. A machine is busy while under a 
 | The generator caches the rows of shoots, rounds and classifies with AVX2, and formats keywords without a table | `BenchmarkMarketplaceRow`: 6.7, 7.4 and 6.0 µs for 17.1, 12.7 and 13.3. With the pools, 3.35 cores for 4.55. Every row keeps its bits |
 | Searchers above 6 MiB are reused | In a `sync.Pool`, both query nodes still allocated 520-560 MB/s, for 820. A stack now keeps each until it has been unused for 2 s |
 | Row lookups follow one pointer of 32 rows at a time | No gain that the profiles of different hosts resolve |
-| A large node keeps up to 128 MiB of freed chunks | Copies into new chunks took 0.1-0.25 cores, mostly for page faults |
+| A large node keeps up to 128 MiB of freed chunks | Copies into new chunks took 0.1-0.25 cores, probably for page faults. Applying rows to the replicas then took 0.30 cores, for 0.39-0.47 on other hosts |
 
 ## Not kept
 
@@ -49,6 +52,6 @@ The latencies are within their noise of 2.4 ms. A machine is busy while under a 
 | `sumDifferences` with AVX2 | 15.5 and 17.6 ns for 21.1 and 15.4 with `POPCNT`. A sketch has only 56 bytes |
 | Huge pages for the heap of one of the two query nodes | It applied rows in 1.79 cores, and its mirror in 1.80 |
 | Memtables of 65,536 rows for keywords, on one node | Its term files took 0.39 cores, and its mirror's 0.52. But filters were 65% of its searches' time, and 59% of its mirror's |
-| The gateway computes each entry once | Not built. The query nodes' encodings take 2.1-2.4 cores, so it would save about 1.1 of 27, and add 5% to the bytes of the WALs, which set the p99 |
+| The gateway computes each entry once | Not built. The query nodes' encodings take 2.1-2.4 cores, or 1.8 with the larger batches, so it would save about 1 of 27, and add 5% to the bytes of the WALs, which set the p99 |
 | Fewer multiplications in the projection, by 16-bit sums | Not built. With AVX2 the loads of the matrix take as many cycles as the multiplications |
 | A public stream for searches | Not built. gRPC's work for each call is about 0.35 cores of the gateway, and as much of the generator |

@@ -2,46 +2,55 @@
 
 This is the main job on **one machine with 10 million rows**, not at the full size of 2 billion rows. The job is 60 s of load: 2.4 million rows, 180,000 searches and 6,000 probes.
 
-**The two builds below did not alternate, and ran on different hosts.** The workload also differs: the first filters are now sent before the preload, so the term index is built before the measurement. `--cold-filters` was not run.
+**The builds below did not alternate, and ran on different hosts.** Since 443dc651, the first filters are sent before the preload, so the term index is built before the measurement. `--cold-filters` was not run.
 
-## At 443dc651
+## At 12f7bfde
 
-A fresh 32-vCPU AMD EPYC VM ran the generator and the whole cluster, with `tools/baselines/run bin/veclog out marketplace`. Each cell has three consecutive runs, in their order.
-No answer was wrong, and the recall was 0.991; 0.984; 0.990. **Every run misses the search rate and the findable target.**
+A fresh 32-vCPU AMD EPYC VM with AVX2 ran the generator and the whole cluster, with `tools/baselines/run bin/veclog out marketplace`. Each cell has three consecutive runs, in their order.
+No answer was wrong, and the recall was 0.985; 0.986; 0.992. **Every run misses the search rate, the findable target and the limit of 20 cores.**
+
+At 443dc651, three such runs completed 2,686, 2,322 and 2,028 searches/s, at a findable p99 of 771, 1,118 and 1,300 ms. The findable p99 has fallen to a third. **The search rates overlap, so no gain is shown there.**
 
 | | Measured | Limit, or remark |
 |---|---|---|
-| Searches completed, of 180,000 | **161,210; 139,677; 121,935** | The other 10%; 22%; 32% failed |
-| Searches/s | 2,686; 2,322; 2,028 | 3,000 were offered |
-| Time for all searches at that rate (calculated) | **67; 78; 89 s** | **14 s** for the CPUs, and **42-67 s** for the disk; see [below](#how-the-limit-was-counted). The offered rate allows no less than 60 s. The true time is longer, since filtered searches failed more often |
-| Rows/s | 39,975; 39,987; 39,961 | 40,000 were offered, and none was refused |
+| Searches completed, of 180,000 | **136,911; 146,454; 162,867** | The other 24%; 19%; 10% failed |
+| Searches/s | 2,269; 2,435; 2,714 | 3,000 were offered |
+| Time for all searches at that rate (calculated) | **79; 74; 66 s** | **14 s** for the CPUs, and **42-67 s** for the disk; see [below](#how-the-limit-was-counted). The offered rate allows no less than 60 s. The true time is longer, since filtered searches failed more often |
+| Rows/s | 39,961; 39,983; 39,993 | 40,000 were offered, and none was refused |
 | **Phases: p50 / p90 / p99 / last, in ms** | | On one machine, the phases are those of single requests |
-| Send to acknowledgement | 26 / 67 / 209 / 590; 54 / 334 / 887 / 1,775; 53 / 313 / 962 / 1,722 | |
-| Commit to applied | 13 / 104 / 347 / 576; 23 / 171 / 362 / 576; 39 / 261 / 500 / 749 | |
-| Send to findable | 59 / 148 / **771** / 1,885; 117 / 576 / **1,118** / 1,985; 142 / 532 / **1,300** / 1,835 | The target for p99 is 100. No probe was missed |
-| Completed unfiltered searches, without the last | 21 / 62 / 186; 28 / 119 / 456; 42 / 145 / 539 | 2%; 10%; 14% failed |
-| Completed searches for two keywords, without the last | 36 / 150 / 360; 53 / 220 / 746; 85 / 268 / 532 | 19%; 36%; 50% failed |
+| Send to acknowledgement | 28 / 73 / 173 / 431; 16 / 36 / 73 / 269; 21 / 54 / 111 / 276 | |
+| Commit to applied | 24 / 110 / 238 / 341; 8 / 33 / 399 / 3,613; 11 / 49 / 183 / 341 | |
+| Send to findable | 86 / 201 / **384** / 1,142; 37 / 114 / **345** / 2,503; 51 / 132 / **304** / 596 | The target for p99 is 100. No probe was missed |
+| Completed unfiltered searches, without the last | 33 / 95 / 220; 15 / 69 / 248; 21 / 70 / 186 | 9%; 0.4%; 4% failed |
+| Completed searches for two keywords, without the last | 60 / 178 / 505; 33 / 223 / 1,541; 34 / 183 / 794 | 39%; 37%; 16% failed, as did those with any other filter |
 | **Shares of the 32 cores** | | |
-| Computing | 77%; 77%; 75% | Query nodes take 17.6; 17.0; 16.8 cores, and the generator 3.9; 4.4; 4.0 |
-| Sending and receiving | 5%; 5%; 5% | Loopback only |
-| In file system calls | 3%; 2%; 2% | 434; 470; 428 MB/s written, and 21; 18; 41 MB/s read |
-| Idle while waiting for the disk | 3%; 4%; 4% | |
-| Idle otherwise | 12%; 11%; 13% | The host took 0.02; 0.12; 0.50 cores |
-| Share of a median unfiltered search that is waiting | Not measured | These runs do not give the CPU time of one kind of search |
+| Computing | 74%; 76%; 76% | Query nodes take 16.9; 17.1; 17.0 cores, and the generator 3.1; 3.2; 3.3 |
+| Sending and receiving | 5%; 6%; 6% | Loopback only |
+| In file system calls | 2%; 2%; 2% | 419; 445; 450 MB/s written, and at most 2 MB/s read |
+| Idle while waiting for the disk | 2%; 2%; 2% | |
+| Idle otherwise | 15%; 14%; 15% | The host took 0.54; 0.07; 0.06 cores |
+| Share of a median unfiltered search that is waiting | About 95%; 90%; 93% | Its latency less 1.5 ms of CPU, from the traced run below |
 
 ### Why the slowest were slowest
 
-The output supports only the following. It has neither the searches' errors nor traces of single requests.
+1. **The machine is saturated throughout**, at 26-27 busy vCPUs, which is [its limit](marketplace-tail.md). The disk had no slow period in these runs.
+2. **The first 16 s are the worst**, with 1,470-2,360 searches/s. A new topic arrives, and the codebook is extended. The third run held 2,840-3,020 searches/s from second 20 on, and the first never held the rate.
+3. **In the second run, a query node had 10.2 GB of anonymous memory**, for 3.5-3.9 GB in the others. Filters took 32% of the profile instead of 21%, and 30 vCPUs were busy in the first 4 s, which had the slowest probe. The cause was not found.
 
-1. The machine is still saturated: 26-27 cores are busy. The query nodes spend 6.6; 7.3; 8.3 ms of CPU per completed search, their work on writes included, where the limit assumes 0.9 ms for a search. Filter evaluation is 22-23% of their profile.
-2. Searches by category, date, one keyword and two keywords fail equally often, within one percentage point in each run. Keyword searches no longer stand out.
-3. The disk's write rate is in the range that such disks sustain at most. Whether it delayed the acknowledgements was not measured.
-4. Each run was slower than the one before, and the host took more CPU time in each. That half core is too little to account for the difference by itself, and the cause was not found.
+An earlier run, of e0167c73 on another host, traced the CPU time of each search. It completed 2,533 searches/s, and held 3,000 on 24 vCPUs in the seconds when a filtered search took 3.4-4.1 ms.
+It fell short while they took 5-10 ms, mostly because each change of the extensions discards the cached entries of the categories, whose rebuilding takes seconds.
 
-Per-second figures were kept only for the odd seconds of the first two runs. Both start slowly, with 927 and 1,411 searches in the first second.
-Neither has the lasting fall from 47 s of [an earlier run](marketplace-saturation.md). The second has a **short stall at 49 s**: busy cores fell from 27 to 19.7, the acknowledgement p99 was 1.1 s,
-and the findable p99 was 2.0 s, which is that run's maximum. Searches fell to 1,516 a second at 53 s and then recovered, and the row rate held.
-**Whether a training coincides is unknown.** The last codebooks had 9,378 and 10,333 lists, but the output lacks the load's start time, which is needed to align their log lines with it.
+| Search | CPU, ms | Lists | Cores |
+|---|---|---|---|
+| Unfiltered, and probes | 1.5 | 70 | 2.4 |
+| One category, from its cached entries, including their upkeep | **13.0** | 3,565 | 1.6 |
+| 10 and 50 categories, from their cached entries | 3.3 and 2.9 | 201 and 96 | 0.5 |
+| 1, 10 and 50 categories, without those | **11.2, 11.2** and 5.8 | 154, 187 and 93 | 0.9 |
+| Dates of 1%, 10% and 50% of the rows | 5.5, 2.6 and 2.0 | 161, 101 and 72 | 1.3 |
+| Keywords of 0.03% to 1% of the rows | 3.4 to 9.2 | 151 to 610 | 0.6 |
+
+In that run's second half, the query nodes spent 8.1 cores on searches and 5.5 on rows: 1.8 on encoding, 1.7 on terms and their files, 0.8 on the codes of groups, and 0.5 on adding entries.
+The other roles and the generator took 10.2. **The searches would have to fit in about 4 cores for a total of 20.**
 
 ## Earlier, at 362a797c
 
