@@ -22,8 +22,8 @@ type rankedRow struct {
 	replica.Hit
 	id        termindex.RowID
 	textScore float32
-	// score is that of rank_by.
-	score float64
+	// score is that of rank_by. Only divideCandidates sets fusedScore.
+	score, fusedScore float64
 	// vectorRank and textRank count from 1 among the node's rows. Each is 0 if that ranking lacks the row.
 	vectorRank, textRank int
 	hasDistance          bool

@@ -40,8 +40,8 @@ func (r *reranker) divideCandidates(rows []*rankedRow) (withContent, withoutCont
 	if r.hitCount == 0 || 2*contentCount >= len(rows) || r.query.output.omitsAttributes && !r.query.output.includesVector {
 		return rows, nil
 	}
-	compareFusion := func(left, right *rankedRow) int {
-		return cmp.Or(cmp.Compare(r.estimateFusedScore(right), r.estimateFusedScore(left)), cmp.Compare(left.id, right.id))
+	for _, row := range rows {
+		row.fusedScore = r.estimateFusedScore(row)
 	}
 	slices.SortFunc(rows, compareFusion)
 	compare := compareFusion
@@ -70,6 +70,13 @@ func (r *reranker) divideCandidates(rows []*rankedRow) (withContent, withoutCont
 		}
 	}
 	return withContent, withoutContent
+}
+
+func compareFusion(left, right *rankedRow) int {
+	if left.fusedScore != right.fusedScore {
+		return cmp.Compare(right.fusedScore, left.fusedScore)
+	}
+	return cmp.Compare(left.id, right.id)
 }
 
 // estimateFusedScore assumes that the other nodes have as many better rows for each of their shards as this one.

@@ -34,11 +34,11 @@ func parseOutputOptions(ctx context.Context, request *querypb.SearchRequest) out
 // fillHit makes message alias hit or *scratch, and returns the size of its variable fields.
 func (q *searchQuery) fillHit(message *querypb.Hit, hit replica.Hit, scratch *[]byte) (size int) {
 	message.Distance = hit.Distance
-	if stored := hit.GetAttributes(); len(q.output.attributeNames) > 0 {
-		*scratch = attributes.AppendSelected((*scratch)[len(*scratch):], stored, q.output.attributeNames)
+	if len(q.output.attributeNames) > 0 {
+		*scratch = attributes.AppendSelected((*scratch)[len(*scratch):], hit.GetAttributes(), q.output.attributeNames)
 		message.Attributes = *scratch
 	} else if !q.output.omitsAttributes {
-		message.Attributes = stored
+		message.Attributes = hit.GetAttributes()
 	}
 	if q.grouping != nil {
 		*scratch = q.grouping.appendGroup((*scratch)[len(*scratch):], hit.GetAttributes())

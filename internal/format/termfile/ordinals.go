@@ -1,30 +1,19 @@
 package termfile
 
-import (
-	"slices"
-	"sort"
-)
+import "sort"
 
 // GetTermCount returns the highest ordinal.
 func (f *File) GetTermCount() uint32 { return f.footer.TermCount }
 
 // ReadOrdinals replaces each of rows with the ordinal of its term. The file must be single-valued. A row that is not indexed has
-// ordinal 0. It loads the words of many rows in a short loop, so that the cache misses overlap.
+// ordinal 0. No branch depends on a loaded word, so that the cache misses overlap.
 func (f *File) ReadOrdinals(rows []uint32) {
-	var words [MaxTestedRowCount]uint64
 	var mismatches uint64
-	ordinals := f.ordinals
-	for group := range slices.Chunk(rows, len(words)) {
-		for index, row := range group {
-			wordOffset, _ := ordinals.locateValue(row)
-			words[index] = f.words[ordinals.firstWordIndex+int(wordOffset)]
-		}
-		for index, row := range group {
-			wordOffset, shift := ordinals.locateValue(row)
-			word := words[index]
-			mismatches |= (computeCheck(word&wordDataMask, ordinals.firstWordIndex+int(wordOffset)) ^ word) >> wordDataBitCount
-			group[index] = min(uint32(word>>(shift%64)&ordinals.getValueMask()), f.footer.TermCount)
-		}
+	words, ordinals, mask, maxOrdinal := f.words, f.ordinals, f.ordinals.getValueMask(), f.footer.TermCount
+	for index, row := range rows {
+		wordOffset, shift := ordinals.locateValue(row)
+		data, mismatch := readWord(words, ordinals.firstWordIndex+int(wordOffset))
+		rows[index], mismatches = min(uint32(data>>(shift%64)&mask), maxOrdinal), mismatches|mismatch
 	}
 	f.checkMismatch(mismatches)
 }

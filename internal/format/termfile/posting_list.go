@@ -169,12 +169,29 @@ func (f *File) appendBitmapRows(rows []uint32, start, end uint32, firstWordIndex
 			otherData, otherMismatch := readWord(f.words, otherWordIndex+int(wordOffset))
 			data, mismatch = data&otherData, mismatch|otherMismatch
 		}
-		for mismatches |= mismatch; data != 0; data &= data - 1 {
-			rows = append(rows, wordOffset*wordDataBitCount+uint32(bits.TrailingZeros64(data)))
+		if mismatches |= mismatch; data != 0 {
+			rows = appendBitIndexes(rows, data, wordOffset*wordDataBitCount)
 		}
 	}
 	f.checkMismatch(mismatches)
 	return clipAppendedRows(rows, previousCount, start, end)
+}
+
+// appendBitIndexes appends base plus the index of each bit of data. It writes eight at a time, because the end of a loop over
+// single bits would be mispredicted for most words.
+func appendBitIndexes(rows []uint32, data uint64, base uint32) []uint32 {
+	end := len(rows) + bits.OnesCount64(data)
+	rows = slices.Grow(rows, wordDataBitCount)
+	for output := rows[len(rows):cap(rows)]; data != 0; output = output[8:] {
+		group := (*[8]uint32)(output)
+		takeBit := func() (row uint32) {
+			row, data = base+uint32(bits.TrailingZeros64(data)), data&(data-1)
+			return row
+		}
+		group[0], group[1], group[2], group[3] = takeBit(), takeBit(), takeBit(), takeBit()
+		group[4], group[5], group[6], group[7] = takeBit(), takeBit(), takeBit(), takeBit()
+	}
+	return rows[:end]
 }
 
 // clipAppendedRows removes the rows outside [start, end) from rows[previousCount:], which ascend.

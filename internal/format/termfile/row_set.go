@@ -16,18 +16,20 @@ func (s RowSet) AddRow(row uint32) { s[row/wordDataBitCount] |= 1 << (row % word
 // GetRowCount returns the number of rows with the current term.
 func (c *Cursor) GetRowCount() int { return c.count }
 
-// CountRowsIn returns how many rows of set have the current term.
-func (c *Cursor) CountRowsIn(set RowSet, scratch *Scratch) (count int) {
-	countMembers := func(rows []uint32) {
-		for _, row := range rows {
-			count += int(set[row/wordDataBitCount] >> (row % wordDataBitCount) & 1)
-		}
+func (s RowSet) countMembers(rows []uint32) (count int) {
+	for _, row := range rows {
+		count += int(s[row/wordDataBitCount] >> (row % wordDataBitCount % 64) & 1)
 	}
+	return count
+}
+
+// CountRowsIn returns how many rows of set have the current term. isExact is false if it has stopped, because they are fewer than minCount.
+func (c *Cursor) CountRowsIn(set RowSet, minCount int, scratch *Scratch) (count int, isExact bool) {
 	f, list := c.file, c.getList()
 	switch {
 	case c.count <= maxInlineCount:
 		scratch.partitionRows = c.AppendRows(scratch.partitionRows[:0])
-		countMembers(scratch.partitionRows)
+		count = set.countMembers(scratch.partitionRows)
 	case list.isBitmap():
 		var mismatches uint64
 		for index, members := range set {
@@ -36,12 +38,15 @@ func (c *Cursor) CountRowsIn(set RowSet, scratch *Scratch) (count int) {
 		}
 		f.checkMismatch(mismatches)
 	default:
-		for partition := uint32(0); partition<<list.shift < f.footer.RowCount; partition++ {
+		for partition, remainingCount := uint32(0), c.count; partition<<list.shift < f.footer.RowCount; partition++ {
+			if count+remainingCount < minCount {
+				return count, false
+			}
 			scratch.partitionRows = f.appendPartitionRows(scratch.partitionRows[:0], list, partition, &scratch.partitionBuffer)
-			countMembers(scratch.partitionRows)
+			count, remainingCount = count+set.countMembers(scratch.partitionRows), remainingCount-len(scratch.partitionRows)
 		}
 	}
-	return count
+	return count, true
 }
 
 // Seek moves c to the first term of f that is at least bound, and reuses its buffers.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -13,13 +14,25 @@ type LivenessTester struct {
 	partEnd uint64
 	// part stores every position in [storedStart, storedEnd).
 	storedStart, storedEnd uint64
+	// Each further position below leafEnd is stored and applied, and is superseded exactly if leaf has it.
+	leaf    *setLeaf
+	leafEnd uint64
 }
+
+var emptyLeaf setLeaf
 
 // NewLivenessTester returns a tester of v, which must not move.
 func (v *View) NewLivenessTester() LivenessTester { return LivenessTester{view: v} }
 
 // IsLive is FindLiveRow without the row. position must be at least that of the previous call.
 func (t *LivenessTester) IsLive(position uint64) bool {
+	if position < t.leafEnd {
+		return t.leaf.words[position/64%leafWordCount]>>(position%64)&1 == 0
+	}
+	return t.testNextLeaf(position)
+}
+
+func (t *LivenessTester) testNextLeaf(position uint64) (isLive bool) {
 	if position > t.view.applied || t.view.superseded.contains(position) {
 		return false
 	}
@@ -28,6 +41,8 @@ func (t *LivenessTester) IsLive(position uint64) bool {
 		t.storedStart, t.storedEnd = t.part.getGaplessRange()
 	}
 	if t.storedStart <= position && position < t.storedEnd {
+		t.leaf = cmp.Or(t.view.superseded.findLeaf(position), &emptyLeaf)
+		t.leafEnd = min((position>>leafBits+1)<<leafBits, t.storedEnd, t.partEnd, t.view.applied+1)
 		return true
 	} else if t.part != nil {
 		if _, isStored := t.part.fields.findRow(position); isStored {

@@ -56,15 +56,20 @@ func (s *positionSet) coversPosition(position uint64) bool {
 	return position>>getChildShift(s.height+1) == 0
 }
 
-func (s *positionSet) contains(position uint64) bool {
+// findLeaf returns nil if s has no position of that leaf.
+func (s *positionSet) findLeaf(position uint64) *setLeaf {
 	branch := s.root
 	for level := s.height; level > 0 && branch != nil; level-- {
 		branch = branch.branches[getChildIndex(position, level)]
 	}
 	if branch == nil || !s.coversPosition(position) {
-		return false
+		return nil
 	}
-	leaf := branch.leaves[getChildIndex(position, 0)]
+	return branch.leaves[getChildIndex(position, 0)]
+}
+
+func (s *positionSet) contains(position uint64) bool {
+	leaf := s.findLeaf(position)
 	wordIndex, mask := getWordAndMask(position)
 	return leaf != nil && leaf.words[wordIndex]&mask != 0
 }

@@ -65,15 +65,15 @@ func (s *listRows) VisitTerms(threshold uint64, visit func(term []byte, rowCount
 		for _, candidate := range frequent.terms {
 			if candidate.rowCount <= threshold {
 				continue
-			} else if count := s.CountTerm(candidate.term); count > threshold {
+			} else if count := s.countTerm(candidate.term, threshold+1); count > threshold {
 				visit([]byte(candidate.term), count)
 			}
 		}
 		return
 	}
 	s.visitDictionary(threshold, func(cursor *termfile.Cursor) {
-		if count := uint64(cursor.CountRowsIn(s.rows, &s.reader.scratch.Scratch)); count > threshold {
-			visit(cursor.GetTerm(), count)
+		if count, _ := cursor.CountRowsIn(s.rows, int(threshold+1), &s.reader.scratch.Scratch); uint64(count) > threshold {
+			visit(cursor.GetTerm(), uint64(count))
 		}
 	})
 }
@@ -112,11 +112,16 @@ func (s *listRows) getFrequentTerms(threshold uint64) *frequentTerms {
 }
 
 // CountTerm implements facet.Source.
-func (s *listRows) CountTerm(term termquery.Term) uint64 {
-	count, isKnown := s.counts[term]
-	if !isKnown && s.reader.shouldContinue() && s.reader.seekTerm(s.segment, term) {
-		count = uint64(s.reader.cursor.CountRowsIn(s.rows, &s.reader.scratch.Scratch))
-		s.counts[term] = count
+func (s *listRows) CountTerm(term termquery.Term) uint64 { return s.countTerm(term, 0) }
+
+// countTerm may return any lower number instead of a count below minCount.
+func (s *listRows) countTerm(term termquery.Term, minCount uint64) uint64 {
+	if count, isKnown := s.counts[term]; isKnown || !s.reader.shouldContinue() || !s.reader.seekTerm(s.segment, term) {
+		return count
 	}
-	return count
+	count, isExact := s.reader.cursor.CountRowsIn(s.rows, int(minCount), &s.reader.scratch.Scratch)
+	if isExact {
+		s.counts[term] = uint64(count)
+	}
+	return uint64(count)
 }
