@@ -14,7 +14,7 @@ func TestCountRowsInStopsOnlyBelowItsMinimum(t *testing.T) {
 	require.NoError(t, err)
 	set, isMember := f.NewRowSet(), map[uint32]bool{}
 	for _, row := range c.rows {
-		if isMember[row] = random.IntN(4) == 0; isMember[row] {
+		if isMember[row] = random.IntN(4) == 0 && row/1500%3 != 0; isMember[row] {
 			set.AddRow(row)
 		}
 	}

@@ -29,7 +29,7 @@ type listRows struct {
 	attachedSegment
 	reader     *sourceReader
 	hasObjects bool
-	rows       termfile.RowSet
+	rows       *termfile.RowSet
 	rowCount   uint64
 	// counts holds the results of CountTerm, which a lower threshold would compute again.
 	counts map[termquery.Term]uint64

@@ -135,7 +135,9 @@ func (c *ValueCounter) GetMemorySize() (size int) {
 		size += 4 * (2*cap(s.ordinals) + len(s.counts))
 	}
 	for _, s := range c.lists {
-		size += 8 * len(s.rows)
+		if s.rows != nil {
+			size += s.rows.GetSize()
+		}
 	}
 	return size
 }

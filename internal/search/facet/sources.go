@@ -51,7 +51,9 @@ func (t *Table) SummarizeFrequentValues(sources []Source, minValueCount, maxSize
 	for threshold := rowCount / firstThresholdRatio; threshold >= max(minThreshold, baseThreshold); {
 		var candidates Table
 		for _, source := range sources {
-			source.VisitTerms(minSourceThreshold+(threshold-baseThreshold)*source.GetRowCount()/rowCount, candidates.AddTerm)
+			// By its rows alone, a large file with few of them would get a threshold that excludes none of its postings.
+			share := (float64(source.GetRowCount())/float64(rowCount) + float64(source.EstimateCost())/float64(fullCost)) / 2
+			source.VisitTerms(minSourceThreshold+uint64(share*float64(threshold-baseThreshold)), candidates.AddTerm)
 		}
 		values := candidates.ListValues()
 		if int64(len(values)*len(sources))*lookupCost > fullCost {
