@@ -15,9 +15,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -246,6 +248,8 @@ func TestFacetsAndOrderedPagesOfAllRowsNeedNoFullPass(t *testing.T) {
 func TestFacetsBeyondTheNodesMemoryAreRefused(t *testing.T) {
 	m := startMixedModel(t)
 	m.writeMixedRows(2000, 1<<20, 0)
+	// The first count starts to index the titles, whose ordinals would fit the limit.
+	m.faults.SetRules(faults.Rule{Point: termindex.FaultWriteFile, Action: faults.Hang})
 	countTitles := func() codes.Code {
 		_, err := m.node.Count(t.Context(), &querypb.CountRequest{Selection: m.selectHeads(testTimeout), Facets: []string{"title"}, FacetLimit: 5})
 		return status.Code(err)
