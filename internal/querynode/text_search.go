@@ -106,14 +106,7 @@ func rankText(ctx context.Context, core *scheduler.Core, query *searchQuery, loo
 func (s *textSearch) addIndexedRows(ctx context.Context, ranking *termindex.Ranking) (err error) {
 	matches, postingCount := s.lookup.matches, ranking.CountPostings()
 	if matches != nil && len(s.lookup.uncovered) == 0 && matches.GetMaxCount()*postingsPerProbe*int64(len(s.query.text.Terms)) < postingCount {
-		var selected []termindex.RowID
-		for last := termindex.RowID(0); err == nil; last = selected[len(selected)-1] {
-			if selected = matches.AppendRows(selected[:0], last, termindex.MaxRowID, candidateBatchSize); len(selected) == 0 {
-				break
-			}
-			err = s.addCandidates(ctx, ranking.ScoreRows(selected))
-		}
-		return err
+		return visitSelectedRows(matches, func(selected []termindex.RowID) error { return s.addCandidates(ctx, ranking.ScoreRows(selected)) })
 	}
 	if matches != nil {
 		// The filter is tested until enough rows have passed it, and then only on better ones.
@@ -129,6 +122,18 @@ func (s *textSearch) addIndexedRows(ctx context.Context, ranking *termindex.Rank
 		err = s.addCandidates(ctx, candidates)
 	}
 	return err
+}
+
+// visitSelectedRows passes the rows of matches to visit in ascending batches, until that fails.
+func visitSelectedRows(matches *termindex.Matches, visit func([]termindex.RowID) error) error {
+	var selected []termindex.RowID
+	for last := termindex.RowID(0); ; last = selected[len(selected)-1] {
+		if selected = matches.AppendRows(selected[:0], last, termindex.MaxRowID, candidateBatchSize); len(selected) == 0 {
+			return nil
+		} else if err := visit(selected); err != nil || len(selected) < candidateBatchSize {
+			return err
+		}
+	}
 }
 
 // addCandidates takes the best first, which spares most of the others their tests.

@@ -10,6 +10,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
+const (
+	// Reading the key of a tie costs about as much as scoring keysPerTie rows of a range of keys.
+	keysPerTie = 8
+	// minSkippedTieCount ties cost about as much as finding the first ranges in a full memtable of the keys.
+	minSkippedTieCount = 1024
+)
+
 // errKeyOrderTooCostly means that the term index lacks the keys, or that the tied rows do not have low keys.
 var errKeyOrderTooCostly = errors.New("the lowest tied keys are not among the first keys of the term index")
 
@@ -25,7 +32,7 @@ type tiedRows struct {
 // computeMaxTieCount returns the number of ties from which the first keys of the collection are cheaper to read than those of the ties.
 // Both then cost about the square root of rowCount.
 func computeMaxTieCount(topK int, rowCount int64) int {
-	return max(maxTieCount, int(2*math.Sqrt(float64(topK)*float64(rowCount))))
+	return max(minSkippedTieCount, int(math.Sqrt(rangeMargin*float64(topK)*float64(rowCount)/keysPerTie)))
 }
 
 func (t *tiedRows) addCandidate(candidate termindex.ScoredRow) {
@@ -60,37 +67,31 @@ func (s *textSearch) addTies(ctx context.Context, ranking *termindex.Ranking) er
 // Invariant: the ranges of a kind of keys leave no gap, and each is read completely. Every omitted tie thus has a higher key than
 // enough added ones. The bounds of the ranges are estimates, which affect only the cost.
 func (s *textSearch) addLowestTies(ctx context.Context, ranking *termindex.Ranking) error {
-	requiredCount, remainingCount := s.best.(*bestHits).countTiedHits(), ranking.CountPostings()
-	firstRowCount := int(2 * int64(requiredCount) * max(s.lookup.liveRowCount/max(remainingCount, 1), 1))
+	requiredCount, postingCount := s.best.(*bestHits).countTiedHits(), max(ranking.CountPostings(), 1)
+	firstRowCount, remainingCount := int(2*int64(requiredCount)*max(s.lookup.liveRowCount/postingCount, 1)), keysPerTie*postingCount
 	for _, remaining := range termquery.ListStringRangesAfter("") {
 		ranges, earlierCount := newKeyRanges(s.lookup.terms, remaining, firstRowCount), s.addedCount
 		for ranges.hasMore && s.addedCount-earlierCount < requiredCount {
-			rows, err := s.listKeyRange(ranges.selectNext(), remainingCount)
-			if err != nil {
+			if err := s.addTiesOfKeys(ctx, ranking, ranges.selectNext(), &remainingCount); err != nil {
 				return err
-			}
-			remainingCount -= int64(len(rows))
-			for batch := range slices.Chunk(rows, candidateBatchSize) {
-				ties := slices.DeleteFunc(ranking.ScoreRows(batch), func(row termindex.ScoredRow) bool { return row.Score != s.minScore })
-				if err := s.addCandidates(ctx, ties); err != nil {
-					return err
-				}
 			}
 		}
 	}
 	return nil
 }
 
-// listKeyRange returns the rows of keys by ascending ID, if the term index has all of them and they are at most maxCount.
-func (s *textSearch) listKeyRange(keys *termquery.Selector, maxCount int64) ([]termindex.RowID, error) {
+// addTiesOfKeys adds the ties among the rows of keys, and subtracts those rows from *remainingCount, which they must not exceed.
+func (s *textSearch) addTiesOfKeys(ctx context.Context, ranking *termindex.Ranking, keys *termquery.Selector, remainingCount *int64) error {
 	matches := s.lookup.terms.Lookup(keys, s.lookup.applied)
 	defer matches.Release()
-	if len(matches.GetUncoveredRanges()) > 0 || !matches.IsExact() {
-		return nil, errKeyOrderTooCostly
+	if *remainingCount -= matches.EstimateCount(); *remainingCount < 0 || len(matches.GetUncoveredRanges()) > 0 || !matches.IsExact() {
+		return errKeyOrderTooCostly
 	}
-	rows := matches.AppendRows(nil, 0, termindex.MaxRowID, int(maxCount)+1)
-	if int64(len(rows)) > maxCount || matches.GetError() != nil {
-		return nil, errKeyOrderTooCostly
+	err := visitSelectedRows(matches, func(selected []termindex.RowID) error {
+		return s.addCandidates(ctx, slices.DeleteFunc(ranking.ScoreRows(selected), func(row termindex.ScoredRow) bool { return row.Score != s.minScore }))
+	})
+	if err == nil && matches.GetError() != nil {
+		return errKeyOrderTooCostly
 	}
-	return rows, nil
+	return err
 }

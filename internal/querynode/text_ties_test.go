@@ -38,7 +38,7 @@ func newTiedTitles(t *testing.T) *tiedTitles {
 	}
 	insertRow := func(index int) {
 		words := []string{"photo", []string{"red", "green"}[random.IntN(2)], []string{"car", "boat"}[random.IntN(2)], "other"}
-		if index > tiedRowCount*7/8 {
+		if index > tiedRowCount*19/20 {
 			words[3] = "last"
 		}
 		switch random.IntN(8000) {
