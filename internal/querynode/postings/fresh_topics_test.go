@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -75,5 +74,5 @@ func TestRecallHoldsIfTheNeighborsAreInAnotherNewTopic(t *testing.T) {
 func TestRecallHoldsForANewTopicWithAFilterForFewOldOnes(t *testing.T) {
 	t.Parallel()
 	recall := measureFreshTopicRecall(t, sampledRowCount+6000, func(_, rowTopic uint64) bool { return rowTopic%100 == largeTopic })
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, recall, defaultTarget) })
+	require.GreaterOrEqual(t, recall, defaultTarget)
 }

@@ -24,6 +24,9 @@ const (
 	significantErrorCount = 3.5
 	// The estimate for a tail of more than maxShrunkTailRatio times the usual limit is never shrunk.
 	maxShrunkTailRatio = 3
+	// The margin of a shrunk cosine grows by up to maxBiasDeviationCount deviations of the part that shrinkage removes, while the usual share of
+	// the squared norm of a query's tail falls from maxBiasedUsualShare to minBiasedUsualShare. That of a text among images is higher.
+	minBiasedUsualShare, maxBiasedUsualShare, maxBiasDeviationCount = 0.05, 0.1, 0.75
 	// Hardly any row like those of the training has a tail of minDriftedTailRatio times their usual limit.
 	minDriftedTailRatio = 1.2
 )
@@ -126,6 +129,10 @@ func (t *tailEstimator) setErrorModel(book *Codebook, usualSquaredNorm, squaredN
 		return errorMargin * cosineError / (math.Sqrt(1+float64(ratio*ratio)) + ratio)
 	}
 	t.shrunkMargin = computeMargin(float64(t.shrinkage*t.shrinkage*sketchVariance)+float64((1-t.shrinkage)*(1-t.shrinkage)*unrelatedVariance), float64(book.MaxNorm))
+	// The neighbors of a query that is nearly all excess are the rows whose tails are most parallel to it, so shrinkage understates their
+	// cosines more than those of other rows (journal/bugs/recall-of-filtered-new-topics.md).
+	biasWeight := min(max((maxBiasedUsualShare-usualSquaredNorm/squaredNorm)/(maxBiasedUsualShare-minBiasedUsualShare), 0), 1)
+	t.shrunkMargin += float64(biasWeight * maxBiasDeviationCount * (1 - t.shrinkage) * math.Sqrt(unrelatedVariance))
 	// A related row shares the query's excess.
 	t.cosineMargin = computeMargin(sketchVariance, max(float64(book.MaxNorm), math.Sqrt(squaredNorm)))
 }
