@@ -9,10 +9,11 @@ import (
 func TestReplacementOfAnExtensionIsHighPriorityOnlyIfItIsSmall(t *testing.T) {
 	node, hasBacklog := &Node{}, false
 	node.HasReadBacklog = func() bool { return hasBacklog }
-	require.True(t, node.isExtensionHighPriority(minExcessCount, false))
-	require.True(t, node.isExtensionHighPriority(minExcessCount, true))
-	hasBacklog = true
-	require.False(t, node.isExtensionHighPriority(maxHighPriorityRowCount+1, true))
+	for _, hasBacklog = range []bool{false, true} {
+		require.True(t, node.isExtensionHighPriority(minExcessCount, false))
+		require.True(t, node.isExtensionHighPriority(minExcessCount, true))
+		require.False(t, node.isExtensionHighPriority(maxHighPriorityRowCount+1, true))
+	}
 }
 
 func TestFirstExtensionStaysHighPriorityBehindSecondsOfWrites(t *testing.T) {

@@ -88,15 +88,26 @@ func TestRecallHoldsUnderDotIfAFewRowsHaveFourTimesTheNorm(t *testing.T) {
 	}
 }
 
-// A scale-out from 1 to 2 or 4 mirror sets uses the calibrations that were measured for 1 and 8.
+// A scale-out from 1 to 2, 3 or 4 mirror sets uses the calibrations that were measured for 1 and 8.
 func TestInterpolatedCalibrationReachesTheTargetAfterAScaleOut(t *testing.T) {
 	t.Parallel()
 	c := newDenseClusterCorpus(t)
 	w := c.newWorkload(t, 300, 10, "")
 	whole, eighth := c.measureNodeCalibration(t, postings.CalibrationQueryCount, 1), c.measureNodeCalibration(t, postings.CalibrationQueryCount, 8)
 	require.Less(t, c.measureCalibratedRecall(t, w, defaultTarget, 8, whole), c.measureCalibratedRecall(t, w, defaultTarget, 8, eighth), "the rows must need another calibration")
-	for _, nodeCount := range []int{2, 4, 8} {
+	for _, nodeCount := range []int{2, 3, 4, 8} {
 		calibration := whole.Interpolate(eighth, math.Log(float64(nodeCount))/math.Log(8))
+		require.GreaterOrEqual(t, c.measureCalibratedRecall(t, w, defaultTarget, nodeCount, calibration), defaultTarget, "%d nodes", nodeCount)
+	}
+}
+
+func TestInterpolatedCalibrationReachesTheTargetUnderDotWithLongRows(t *testing.T) {
+	t.Parallel()
+	c := newLongRowCorpus(t)
+	w := c.newWorkload(t, 300, 10, "")
+	whole, quarter := c.measureNodeCalibration(t, postings.CalibrationQueryCount, 1), c.measureNodeCalibration(t, postings.CalibrationQueryCount, 4)
+	for _, nodeCount := range []int{2, 3, 4} {
+		calibration := whole.Interpolate(quarter, math.Log(float64(nodeCount))/math.Log(4))
 		require.GreaterOrEqual(t, c.measureCalibratedRecall(t, w, defaultTarget, nodeCount, calibration), defaultTarget, "%d nodes", nodeCount)
 	}
 }

@@ -57,3 +57,24 @@ func TestCanceledSearchStopsWithinAScan(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	require.Equal(t, 1, yieldCount)
 }
+
+// Without rows of the topic, its searches scan all blocks of their lists.
+func TestDroppingBlocksSavesMemoryWithoutABoundOnTheDistance(t *testing.T) {
+	t.Parallel()
+	c, smallerCount := newDriftedCorpus(t, 768, 30_000, 0), 0
+	for index, query := range c.newWorkload(t, 30, 10, "").queries {
+		query.TargetRecall = 0.95
+		unlimited, limited := c.lists.NewSearcher(c.space.ComputeDistances), c.lists.NewSearcher(c.space.ComputeDistances)
+		unlimited.SetMaxBlockCount(math.MaxInt)
+		limited.SetMaxBlockCount(32 << (index % 6))
+		expected, err := unlimited.Search(t.Context(), c.slots, &query)
+		require.NoError(t, err)
+		actual, err := limited.Search(t.Context(), c.slots, &query)
+		require.NoError(t, err)
+		require.Equal(t, copyHits(expected.Hits), copyHits(actual.Hits))
+		if actual.ScannedRowCount <= expected.ScannedRowCount && limited.GetByteCount() < unlimited.GetByteCount()*3/4 {
+			smallerCount++
+		}
+	}
+	require.Positive(t, smallerCount)
+}
