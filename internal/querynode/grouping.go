@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
@@ -66,6 +68,15 @@ func (g *grouping) appendGroup(buffer, encodedAttributes []byte) []byte {
 		return buffer
 	}
 	return termquery.AppendScalarTerm(buffer, value)
+}
+
+// hashGroup is a postings.Query.HashGroup.
+func (g *grouping) hashGroup(row replica.StoredRow) uint64 {
+	var buffer [64]byte
+	if group := g.appendGroup(buffer[:0], row.GetAttributes()); len(group) > 0 {
+		return xxhash.Sum64(group)
+	}
+	return 0
 }
 
 // selectOtherGroups returns a selector of the rows that are in none of groups.
@@ -170,6 +181,7 @@ type groupRounds struct {
 // findHits is liveindex.Search.FindHits.
 func (r *groupRounds) findHits(ctx context.Context) (_ postings.Result, isAnswered bool, _ error) {
 	findHits := r.search.FindHits
+	r.query.HashGroup = r.hashGroup
 	for r.round = r.query; ; {
 		r.round.TopK = min(max(r.round.TopK, initialFetchFactor*r.topK), maxFetchCount)
 		r.fetchCount = r.round.TopK

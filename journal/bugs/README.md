@@ -342,7 +342,8 @@ The [journal](../README.md) has the design decisions.
 | [recall-after-normalization](recall-after-normalization.md) | Searches under `dot` missed every neighbor after the rows were normalized | Fixed |
 | [recall-before-calibration](recall-before-calibration.md) | Recall of long rows before the first calibration | Fixed |
 | [canceled-attempt-omits-matches](canceled-attempt-omits-matches.md) | A filtered search omitted matches while the codebook was extended | Fixed |
-| [recall-of-filtered-new-topics](recall-of-filtered-new-topics.md) | A query of a new topic misses neighbors if a filter excludes that topic | Open |
+| [recall-of-filtered-new-topics](recall-of-filtered-new-topics.md) | A query of a new topic misses neighbors if a filter excludes that topic | Fixed |
+| [recall-beyond-the-first-cluster](recall-beyond-the-first-cluster.md) | A large or grouped search misses the neighbors beyond its own cluster | Fixed |
 | [recall-among-large-shoots](recall-among-large-shoots.md) | Over 1% of the searches miss most neighbors if all rows are in large shoots | Fixed |
 | [filter-timestamp-in-objects](filter-timestamp-in-objects.md) | Equality of objects or computed names compared declared timestamps as text | Fixed |
 | [ticket-clock-sampled-late](ticket-clock-sampled-late.md) | A write was rejected as too old, without a new ticket | Fixed |

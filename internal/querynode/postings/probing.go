@@ -50,6 +50,9 @@ type prober struct {
 	orderKeys     []float64
 	sampleCounts  []int32
 	thinnedSample []match
+	// groupSample and sampledGroups are the buffers of selectFirstOfGroups.
+	groupSample   []match
+	sampledGroups map[uint64]struct{}
 	// remoteness is about 0 for a usual query, and 1 if its own list describes it as badly as the worst 1% of the training rows.
 	remoteness float64
 }
@@ -107,9 +110,13 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 			if err != nil {
 				return err
 			}
-			score := s.computeReachScore(sample, bestCount) + float64(nearnessWeight*nearness) - float64(remotenessWeight*s.remoteness)
-			threshold := defaultThreshold + query.Calibration.getThresholdOffset(scanner.probeCount, query.isFiltered() || s.remoteness >= 1) + float64(thresholdSlope*query.getTargetRecallAdjustment())
-			if growth = math.Exp((threshold - score) / stoppingScoreSlope); growth <= 1 {
+			scoreOffset := float64(nearnessWeight*nearness) - float64(remotenessWeight*s.remoteness)
+			if growth = s.computeGrowth(s.computeReachScore(sample, bestCount)+scoreOffset, false); growth <= 1 {
+				if growth, err = s.computeOuterGrowth(ctx, query.countNeededHits(judgedCount), scoreOffset); err != nil {
+					return err
+				}
+			}
+			if growth <= 1 {
 				bound := min(finder.matches[min(query.countNeededHits(judgedCount), bestCount)-1].estimate, s.getHitBound(query.countPossibleHits(judgedCount)))
 				growth = float64(s.findPromisingRank(sample[:bestCount], bound)+1) / float64(scanner.probeCount)
 			}
@@ -129,6 +136,14 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 		}
 	}
 	return nil
+}
+
+// computeGrowth returns the factor of the probe count at which the stopping score is expected to reach its threshold.
+// isOuterSample is set for the score of the matches beyond the query's cluster, which no calibration measures.
+func (p *prober) computeGrowth(score float64, isOuterSample bool) float64 {
+	query := p.finder.query
+	offset := query.Calibration.getThresholdOffset(p.finder.refiner.scanner.probeCount, isOuterSample || query.isFiltered() || p.remoteness >= 1)
+	return math.Exp((defaultThreshold + offset + float64(thresholdSlope*query.getTargetRecallAdjustment()) - score) / stoppingScoreSlope)
 }
 
 // mayHaveFewMatches reports whether fewer than minMatchCount rows may pass the filter, in which case the search must be exact.

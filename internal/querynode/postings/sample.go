@@ -16,13 +16,8 @@ func (p *prober) findSample(ctx context.Context, neededCount int) (sample []matc
 	if probeCount := p.finder.refiner.scanner.probeCount; len(p.sampleCounts) < probeCount {
 		p.sampleCounts = make([]int32, 2*probeCount)
 	}
-	bestCount = max(neededCount, minJudgedHitCount)
-	// A filter can reject all other members of a group.
-	if neededCount > minJudgedHitCount && !p.finder.query.isFiltered() {
-		if sample, err = p.finder.findMatches(ctx, sampleMatchCount); err != nil {
-			return nil, 0, err
-		}
-		bestCount = max(estimateMatchCount(sample, neededCount), minJudgedHitCount)
+	if bestCount, err = p.countBestMatches(ctx, neededCount); err != nil {
+		return nil, 0, err
 	}
 	count := max(bestCount, sampleMatchCount)
 	if sample, err = p.finder.findMatches(ctx, count); err != nil || len(sample) < count || p.thinMatches(sample) >= minSampleListCount {
@@ -36,6 +31,16 @@ func (p *prober) findSample(ctx context.Context, neededCount int) (sample []matc
 		}
 	}
 	return sample[:count], bestCount, nil
+}
+
+// countBestMatches returns how many matches stand for the best neededCount rows, and at least minJudgedHitCount.
+func (p *prober) countBestMatches(ctx context.Context, neededCount int) (int, error) {
+	// A filter can reject all other members of a group.
+	if neededCount <= minJudgedHitCount || p.finder.query.isFiltered() {
+		return max(neededCount, minJudgedHitCount), nil
+	}
+	first, err := p.finder.findMatches(ctx, sampleMatchCount)
+	return max(estimateMatchCount(first, neededCount), minJudgedHitCount), err
 }
 
 // thinMatches sets thinnedSample to the estimates and ranks of up to sampleMatchCount of matches, and returns the number of their lists.

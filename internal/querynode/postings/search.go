@@ -41,6 +41,9 @@ type Query struct {
 	Selection *Selection
 	// HasManyMatches is set if at least 128 live rows are known to pass Accept. The search then need not find that many.
 	HasManyMatches bool
+	// HashGroup is nil unless the caller keeps only the first hits of each group_by value. It returns 0 for a row without one.
+	// TargetRecall then also applies to those hits.
+	HashGroup func(replica.StoredRow) uint64
 	// MaxCandidateCount bounds the memory: the rescored rows and the rejected ones.
 	MaxCandidateCount int
 	// Yield is nil, or is called between steps of the search. It may wait while other searches run.
@@ -112,7 +115,7 @@ func (s *Searcher) GetByteCount() int {
 	refiner := &s.finder.refiner
 	return getCapacitySize(refiner.scanner.estimates) + getCapacitySize(refiner.scanner.blocks) + getCapacitySize(refiner.rows) +
 		getCapacitySize(s.finder.matches) + getCapacitySize(s.finder.newMatches) + getCapacitySize(s.identicalCodeMatches) + getCapacitySize(s.hits) +
-		getCapacitySize(s.members.rescored) + getCapacitySize(s.members.pending) + getCapacitySize(refiner.scanner.ownSelection.entries)
+		getCapacitySize(s.groupSample) + getCapacitySize(s.members.rescored) + getCapacitySize(s.members.pending) + getCapacitySize(refiner.scanner.ownSelection.entries)
 }
 
 func getCapacitySize[T any](values []T) int { return cap(values) * int(unsafe.Sizeof(*new(T))) }
