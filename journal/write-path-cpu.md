@@ -3,7 +3,7 @@
 ## Problem
 
 The target was 0.7 times the CPU time per row of 362a797c. **It is missed:** rows with 40 keywords take 0.87 times as much, and plain rows 0.98 times.
-The new term index and the groups of near-duplicates added work on the query nodes in the same period.
+The new term index and the groups of near-duplicates added work on the query nodes in the same period. [A second pass](#a-second-pass-on-four-cores) also missed it.
 
 All figures are µs of CPU time per row, summed over the nodes of a role, at 40,000 rows/s on fresh 32-vCPU VMs (Zen 3). The runs alternated.
 
@@ -75,3 +75,43 @@ The generator takes 70-87 µs a row in these `marketplace` runs. Half of that is
 An AVX2 dot product, unrolled Hadamard passes and integer comparisons in the rounding keep every bit, and take `BenchmarkMarketplaceRow` from 22.9, 22.9 and 20.9 µs to 20.0, 18.6 and 17.4 on a busy machine.
 In the client, allocating a list of strings in one piece did not show in the generator's total, and was replaced. The client now writes flat attributes straight to the wire format:
 `BenchmarkEncodeAttributes` takes 2.6, 3.0 and 3.2 µs a row for 9.2, 8.7 and 8.7, and no allocation for 95. These changes followed the runs above, and were not measured on a whole machine.
+
+## A second pass, on four cores
+
+No large machine was free, so these runs had 8,000 rows/s on four cores of a heavily loaded Zen 5 VM. They alternated, and each figure covers 20 s after 10 s of load. None had a refusal or a violation.
+
+```sh
+flags="--rows-per-s 8000 --shard-count 48 --meta-nodes 1 --searches-per-s 0 --probes-per-s 0 --filtered-search-fraction 0 --preload-rows 102000 --duration 31s
+  --node-flag query=--index-training-rows=100000 --node-flag flush=--gc-grace-period=10s --node-flag log=--retention-time=1s --server-binary SERVER"
+taskset -c 0-3 veclog bench production $flags
+taskset -c 0-3 veclog bench marketplace $flags --drift-fraction 0
+```
+
+| µs per row | `production`, 362a797c | `production`, 435be442 | `marketplace`, 362a797c | `marketplace`, 435be442 |
+|---|---|---|---|---|
+| Gateway | 41, 40, 42 | 36, 34, 36 | 57, 60, 63 | 36, 38, 47 |
+| Three log nodes | 120, 109, 125 | 109, 103, 114 | 106, 108, 111 | 107, 113, 143 |
+| Two query nodes | 87, 82, 93 | 90, 86, 93 | 96, 77, 114 | 83, 85, 84 |
+| Flush nodes | 65, 56, 68 | 60, 55, 58 | 45, 48, 48 | 47, 50, 43 |
+| All, with the meta node | 329, 301, 346 | 311, 295, 319 | 316, 307, 347 | 286, 298, 327 |
+| **Ratio** | | **0.94, 0.98, 0.92** | | **0.91, 0.97, 0.94** |
+
+These ratios are not comparable with those at 40,000 rows/s. The costs of frames weigh more at a fifth of the rate. The cores were also saturated, with a median acknowledgement of 16-131 ms, so a cheaper row makes
+smaller batches, which [hides part of its gain](log-message-costs.md#measuring-on-a-loaded-machine-misleads). The run with 143 on the log nodes is the one with 16 ms. Without a filter, no term index is built.
+
+| Change | Gain by itself, on the same busy machine |
+|---|---|
+| A vector whose largest magnitude is ordinary is valid without rounding or a norm | `BenchmarkValidate`, float16: 0.06, 0.10 and 0.08 µs for 3.3, 12 and 3.7. Float32: 0.10, 0.13 and 0.07 for 0.43, 0.47 and 0.51 |
+| One UTF-8 check for all short strings of a list | `BenchmarkDecodeInsert`: 6.1, 7.1 and 9.1 µs for 11.6, 9.5 and 10.6 |
+| A directory store writes 512 KiB at a time instead of 64 | CPU time for an object of 4 MiB: 5.4, 5.6 and 5.9 ms for 8.0, 4.0 and 5.9, which is within the noise |
+| In addition, three system calls read the scheduler's statistics for a writeback step | 4.2, 4.4 and 4.2 ms |
+| Pooled buffers for a request's 16-bit row, and for an index file's pending rows | Not measured alone. The first was 0.5 µs a row in the profile |
+| [Index files of seals wait for no download](index-files.md#write-buffers-that-overflowed) | None at this rate |
+
+**Unused features.** In the profiles of both workloads, the functions of row versions, write fences, the change feed and the text index take under 0.5 µs a row together. The largest is the linearizable read of the tombstone retention
+by compaction, with 0.2 µs. Checks that were inlined into other functions are not counted.
+
+**Disk bytes** did not change. A `marketplace` row has 2,100 bytes in the log, and writes 7,500-8,000 to three WALs, which includes the zeroing of new files, 2,200 to the object store, and 360 on the query nodes. These runs are too short for most of its compaction.
+
+**What remains** is mostly per message. The largest items of the log nodes in `production` are socket writes (13 µs), WAL writes and syncs (14), the scheduler (10) and the runtime's monitor (11, which larger machines reduce).
+No function of their own exceeds 3 µs. Reaching 0.7 needs fewer messages, as one leader gives, together with one encoding for each row. Neither is a small change.
