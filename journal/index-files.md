@@ -74,3 +74,18 @@ had more and smaller segments, were slower in both runs. That suggests the syncs
 - A job first took its worker permit before it created the object. With one shard's uploads hanging, two such jobs held both permits, and
   a test that takes 1 s took 36 s. The permit now covers only the rows.
 - `io.ReadFull` reports a truncated file and a broken connection alike, which would have made a reader delete intact files. The reader has its own loop.
+
+## Write buffers that overflowed
+
+In a bulk load on separate machines, flush nodes downloaded every row again for its index file, and each sealed 42,000 rows/s instead of 60,000. The code shows two causes; their shares of that run were not measured.
+
+- A retained write buffer waited for an upload permit, a worker and idle cores, behind the jobs that download segments, and was kept until its file was uploaded. So one overflow of the budget caused the next.
+  Seals now have their own permits and one guaranteed core. Their files are encoded in memory, and the buffer is released before the upload.
+- Each retraining reads all rows, and a collection is retrained whenever it has doubled. A load from empty therefore still downloads each row once or twice (calculated). This is unchanged.
+
+One flush node with `--memory-limit 512MiB` was offered 9,000 rows/s of 768 dimensions for 19 s, with 48 shards, 3 s seals, 300 ms added to each PUT and 100 ms to each GET. The runs alternated on four cores of an overloaded machine, which also limited the sealed rows.
+
+| | Before | After |
+|---|---|---|
+| Sealed rows | 34,000; 98,000 | 127,000; 162,000 |
+| Of those, encoded from their write buffer | 91%; 53% | 98%; 97% |
