@@ -172,6 +172,24 @@ func (s *replicaSet) findTarget(source *loadedNode) (best *loadedNode) {
 	return best
 }
 
+// findTargetAmongAllNodes is findTarget without the limit to the candidates.
+func (s *replicaSet) findTargetAmongAllNodes(source *loadedNode) *loadedNode {
+	unrestricted := *s
+	unrestricted.candidates = s.balancer.nodes
+	return unrestricted.findTarget(source)
+}
+
+// findRepairTarget is findTarget, but leaves the mirror group if that lacks the disk space and another node does not.
+func (s *replicaSet) findRepairTarget(source *loadedNode) *loadedNode {
+	target := s.findTarget(source)
+	if slices.Contains(s.fullNodes, target) {
+		if other := s.findTargetAmongAllNodes(source); !slices.Contains(s.fullNodes, other) {
+			return other
+		}
+	}
+	return target
+}
+
 // fillEmpty chooses up to replicaCount first members, live nodes before others, and returns their names.
 func (s *replicaSet) fillEmpty(replicaCount int) (names []string) {
 	for range min(replicaCount, len(s.candidates)) {
@@ -220,7 +238,7 @@ func (s *replicaSet) startMove(source, target *loadedNode) *metapb.Move {
 // startRepair replaces a dead or draining member, if there is one and it can.
 func (s *replicaSet) startRepair() *metapb.Move {
 	if source := s.findWorstMember(); source.mustRelease() {
-		return s.startMove(source, s.findTarget(source))
+		return s.startMove(source, s.findRepairTarget(source))
 	}
 	return nil
 }

@@ -124,7 +124,7 @@ func startQueryRepair(set *replicaSet, replicaCount int) *metapb.Move {
 		return move
 	}
 	if len(set.members) < replicaCount {
-		return set.startMove(nil, set.findTarget(nil))
+		return set.startMove(nil, set.findRepairTarget(nil))
 	}
 	source := set.findWorstMember()
 	set.removeMember(source)
@@ -140,9 +140,7 @@ func (s *replicaSet) startEmergencyMove() *metapb.Move {
 	}
 	target := s.findTarget(nil)
 	if target == nil || !target.acceptsReplicas() || slices.Contains(s.fullNodes, target) {
-		candidates := s.candidates
-		s.candidates = s.balancer.nodes
-		target, s.candidates = s.findTarget(nil), candidates
+		target = s.findTargetAmongAllNodes(nil)
 	}
 	return s.startMove(nil, target)
 }

@@ -105,6 +105,30 @@ func TestMovesAvoidANodeWithAFullDisk(t *testing.T) {
 	}
 }
 
+func TestRepairLeavesAMirrorGroupWithoutDiskSpace(t *testing.T) {
+	for _, isDrain := range []bool{false, true} {
+		m := newModel(t, 7, 1, 42)
+		m.Indexes[1] = &metapb.Index{}
+		m.runUntilStable()
+		source, previousCounts := &m.QueryNodes[0], m.countByShard((*metapb.ShardPlacement).GetQueryNodes)
+		if source.Draining = isDrain; !isDrain {
+			source.Liveness, source.IsDown = Dead, true
+		}
+		// Only two nodes have space, so at least one of the three groups has none.
+		m.FullNodes = map[NodeIndex]bool{}
+		for _, node := range m.QueryNodes[1:5] {
+			m.FullNodes[NodeIndex{1, node.Name}] = true
+		}
+		m.runUntilStable()
+		require.NotNil(t, m.Placements[1].Mirrors)
+		counts := m.countByShard((*metapb.ShardPlacement).GetQueryNodes)
+		require.Zero(t, counts[source.Name])
+		for index := range m.FullNodes {
+			require.LessOrEqual(t, counts[index.Node], previousCounts[index.Node], index.Node)
+		}
+	}
+}
+
 func TestCollectionWithoutQueryNodesWaitsUntilNoMoreRegister(t *testing.T) {
 	m := newModel(t, 8, 1, 64)
 	startedNodes := slices.Clone(m.QueryNodes)
