@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/diskcache"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/loader"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
@@ -41,8 +42,8 @@ type shardLoader struct {
 	failSubscription atomic.Pointer[context.CancelCauseFunc]
 	// unloadTime is zero while the placement includes the node. Only followPlacement uses it.
 	unloadTime time.Time
-	// isMoveTarget is set until the placement has the node serve the shard.
-	isMoveTarget atomic.Bool
+	// loadKind holds the diskcache.LoadKind that the placement gives the shard.
+	loadKind atomic.Int32
 	// reloadNeeded signals a change of shouldOmitCodes, or an unfinished reload.
 	shouldOmitCodes atomic.Bool
 	reloadNeeded    wait.Signal
@@ -248,9 +249,11 @@ func (l *shardLoader) PrepareCache(ctx context.Context, m manifest.Manifest) err
 	}
 	hasReplica := false
 	if l.AccessReplica(func(*replica.Replica) { hasReplica = true }); hasReplica {
+		// A repeated first load also reserves space for the segments that it already holds in memory, and does not load them again.
+		l.cache.ReleaseSpace(l.shard.id)
 		return nil
 	}
-	return l.cache.ReserveSpace(ctx, l.shard.id, l.getSpace(), m, l.isMoveTarget.Load())
+	return l.cache.ReserveSpace(ctx, l.shard.id, l.getSpace(), m, diskcache.LoadKind(l.loadKind.Load()))
 }
 
 func (l *shardLoader) LoadSegment(ctx context.Context, entry manifest.Segment) (*replica.Segment, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/diskcache"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -142,6 +143,17 @@ func (n *queryNode) listLiveMirrors(state *metastore.CatalogState, collection *a
 	return names
 }
 
+func (n *queryNode) selectLoadKind(state *metastore.CatalogState, placement *metapb.ShardPlacement) diskcache.LoadKind {
+	switch {
+	case slices.Contains(placement.QueryNodes, n.name):
+		return diskcache.OwnLoad
+	case slices.ContainsFunc(placement.QueryNodes, func(name string) bool { return state.LiveNodes[name] }):
+		return diskcache.MoveLoad
+	default:
+		return diskcache.EmergencyLoad
+	}
+}
+
 // assignShards reuses the loaders of shards that the node already holds.
 func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection, state *metastore.CatalogState, now time.Time) *assignedCollection {
 	current, placements := n.getAssignment()[schema.Id], state.Placements[schema.Id].GetShards()
@@ -168,7 +180,7 @@ func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection,
 		case loader == nil || !now.Before(loader.unloadTime):
 			continue
 		}
-		loader.isMoveTarget.Store(!next.isServing[shardIndex])
+		loader.loadKind.Store(int32(n.selectLoadKind(state, placement)))
 		loader.observeIndex(state.Indexes[schema.Id])
 		next.loaders[shardIndex] = loader
 		next.shardIndexes = append(next.shardIndexes, shardIndex)

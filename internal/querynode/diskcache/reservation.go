@@ -20,7 +20,20 @@ import (
 //  2. The download fills that disk, and is retried without end.
 //  3. The target's own shards can no longer hand off, spill or index their terms.
 
-// FaultReserveSpace is the fault injection point of a move's reservation. The subject is the shard ID.
+// LoadKind decides when a reservation fails.
+type LoadKind int32
+
+const (
+	// OwnLoad is that of a shard which the node already serves. It is always tried.
+	OwnLoad LoadKind = iota
+	// MoveLoad must leave the space that the node's other shards need.
+	MoveLoad
+	// EmergencyLoad is a move of a shard without a live replica. The collection's searches fail until it completes, so it is exempt
+	// from the invariant, and is refused only if the disk and the memory for segments together cannot hold it.
+	EmergencyLoad
+)
+
+// FaultReserveSpace is the fault injection point of a MoveLoad's reservation. The subject is the shard ID.
 const FaultReserveSpace = "cache.reserve_space"
 
 // mergeSpaceDivisor is the ratio of a shard's size to the space that a move leaves for the output of a merge.
@@ -36,8 +49,8 @@ type reservations struct {
 	totalBytes int64
 }
 
-// ReserveSpace replaces the shard's reservation by one for the segments of m. It can fail only if isMove is set.
-func (c *Cache) ReserveSpace(ctx context.Context, shardID shard.ID, space vector.Space, m manifest.Manifest, isMove bool) error {
+// ReserveSpace replaces the shard's reservation by one for the segments of m. It never fails for an OwnLoad.
+func (c *Cache) ReserveSpace(ctx context.Context, shardID shard.ID, space vector.Space, m manifest.Manifest, kind LoadKind) error {
 	c.ReleaseSpace(shardID)
 	sizes, neededBytes := map[manifest.SegmentID]int64{}, int64(0)
 	for _, entry := range m.Segments {
@@ -47,7 +60,7 @@ func (c *Cache) ReserveSpace(ctx context.Context, shardID shard.ID, space vector
 			neededBytes += sizes[entry.SegmentID]
 		}
 	}
-	if isMove {
+	if kind == MoveLoad {
 		if err := c.faults.Inject(ctx, FaultReserveSpace, shardID.String()); err != nil {
 			return fmt.Errorf("%w: %w", ErrLacksSpace, err)
 		}
@@ -55,11 +68,14 @@ func (c *Cache) ReserveSpace(ctx context.Context, shardID shard.ID, space vector
 	r := &c.reservations
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isMove && neededBytes > 0 {
+	requiredBytes := neededBytes + neededBytes/mergeSpaceDivisor + reservedDiskBytes
+	if kind == EmergencyLoad {
+		requiredBytes = neededBytes - (c.maxMemoryBytes - c.memoryBytes.Load())
+	}
+	if kind != OwnLoad && neededBytes > 0 && requiredBytes > 0 {
 		// If the disk cannot be inspected, the load reports why.
 		_ = os.MkdirAll(c.directory, 0o700)
-		volume, err := disk.GetSpace(c.directory)
-		if requiredBytes := neededBytes + neededBytes/mergeSpaceDivisor + reservedDiskBytes; err == nil && requiredBytes > volume.FreeBytes-r.totalBytes {
+		if volume, err := disk.GetSpace(c.directory); err == nil && requiredBytes > volume.FreeBytes-r.totalBytes {
 			return fmt.Errorf("%w: it needs %d bytes, and %s has %d free bytes, of which other loads have reserved %d",
 				ErrLacksSpace, requiredBytes, c.directory, volume.FreeBytes, r.totalBytes)
 		}
