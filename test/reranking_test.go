@@ -211,7 +211,7 @@ func TestRerankingThroughHTTPAndTheCommandLine(t *testing.T) {
 		`"text": "sea", "top_k": 1001`:                                                       "candidate_count: value is 1000, expected at least offset + top_k, which is 1001",
 		`"text": "sea", "candidate_count": 15, "offset": 10`:                                 "which is 20",
 		`"text": "sea", "candidate_count": 16385`:                                            "candidate_count: value is 16385, expected 1 to 16384",
-		`"candidate_count": 10`:                                                              "text and rank_by are empty",
+		`"candidate_count": 10`:                                                              "expected none without rank_by or a hybrid",
 		`"rank_by": "attributes.sale"`:                                                       `rank_by: attribute "sale" is not declared`,
 		`"rank_by": "distance > 1.0"`:                                                        "expected a number",
 		`"rank_by": "-distance", "offset": 1, "page_token": "` + token + `"`:                 "belongs to another query",
@@ -220,5 +220,6 @@ func TestRerankingThroughHTTPAndTheCommandLine(t *testing.T) {
 		api.requireRejection("/photos/search", `{"vector": [0, 0], `+fields+`}`, http.StatusBadRequest, expectedError)
 	}
 	api.requireRejection("/photos/search", `{"text": "sea", "rank_by": "distance"}`, http.StatusBadRequest, "needs vector or key")
+	api.requireRejection("/photos/search", `{"text": "sea", "candidate_count": 10}`, http.StatusBadRequest, "expected none without rank_by or a hybrid")
 	api.requireRejection("/photos/search", `{"rank_by": "1.0"}`, http.StatusBadRequest, "vector and key are both empty")
 }

@@ -47,8 +47,8 @@ func (r *reader) validateReranking(ctx context.Context, route *fanout.ReadRoute,
 	switch count := request.CandidateCount; {
 	case count != nil && (*count < 1 || *count > limits.MaxTopK):
 		return apierror.NewInvalid("candidate_count: value is %d, expected 1 to %d", *count, limits.MaxTopK)
-	case count != nil && request.Text == "" && request.RankBy == "":
-		return apierror.NewInvalid("candidate_count: value is %d, expected none because text and rank_by are empty", *count)
+	case count != nil && !isReranked(request):
+		return apierror.NewInvalid("candidate_count: value is %d, expected none without rank_by or a hybrid of text and a vector or key; top_k limits the hits", *count)
 	case countCandidates(request) > 0 && countReadHits(request) > countCandidates(request):
 		return apierror.NewInvalid("candidate_count: value is %d, expected at least offset + top_k, which is %d", countCandidates(request), countReadHits(request))
 	case request.RankBy == "":
