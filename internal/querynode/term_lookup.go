@@ -154,7 +154,9 @@ func (l *termLookup) removeDeadRows(selected []termindex.RowID) []termindex.RowI
 	live := selected[:0]
 	for len(selected) > 0 {
 		shardIndex := selected[0].GetShardIndex()
-		for tester := l.views[shardIndex].NewLivenessTester(); len(selected) > 0 && selected[0].GetShardIndex() == shardIndex; selected = selected[1:] {
+		// As a variable of the loop, tester would be copied in each iteration.
+		tester := l.views[shardIndex].NewLivenessTester()
+		for ; len(selected) > 0 && selected[0].GetShardIndex() == shardIndex; selected = selected[1:] {
 			if tester.IsLive(selected[0].GetPosition()) {
 				live = append(live, selected[0])
 			}
