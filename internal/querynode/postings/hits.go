@@ -49,6 +49,9 @@ func (s *Searcher) getHitBound(count int) float32 {
 	return infinity
 }
 
+// The vectors of verifiedRowCount rows stay in a core's cache between their distances and their verification, and fill a disk's queue.
+const verifiedRowCount = 128
+
 // rescoreRows computes the exact distances that matches lack, and merges those rows into the hits.
 func (s *Searcher) rescoreRows(matches []match) {
 	s.finder.yieldCore()
@@ -59,10 +62,13 @@ func (s *Searcher) rescoreRows(matches []match) {
 		}
 	}
 	s.distances = slices.Grow(s.distances[:0], len(s.vectors))[:len(s.vectors)]
-	s.computeDistances(s.finder.query.Vector, s.vectors, s.distances)
+	for start := 0; start < len(s.vectors); start += verifiedRowCount {
+		end := min(start+verifiedRowCount, len(s.vectors))
+		s.computeDistances(s.finder.query.Vector, s.vectors[start:end], s.distances[start:end])
+		// A corrupt vector could make its row lose to a farther one.
+		new(replica.RowVerifier).VerifyVectors(s.rows[start:end])
+	}
 	s.rescoredRowCount += len(s.vectors)
-	// A corrupt vector could make its row lose to a farther one.
-	new(replica.RowVerifier).VerifyVectors(s.rows)
 	clear(s.vectors)
 	clear(s.rows)
 	distances := s.distances
@@ -87,10 +93,28 @@ func (s *Searcher) addHits(matches []match, isRescored bool) {
 		}
 	}
 	if len(s.hits) > previousCount {
-		slices.SortFunc(s.hits, compareHits)
+		s.hits = mergeAppendedHits(s.hits, previousCount)
 		s.hits = slices.CompactFunc(s.hits, func(left, right replica.Hit) bool { return compareHits(left, right) == 0 })
 		s.hits = s.hits[:min(len(s.hits), topK)]
 	}
+}
+
+// mergeAppendedHits sorts hits, of which the first sortedCount are sorted. It uses their capacity as its buffer.
+func mergeAppendedHits(hits []replica.Hit, sortedCount int) []replica.Hit {
+	count := len(hits)
+	if slices.SortFunc(hits[sortedCount:], compareHits); sortedCount == 0 {
+		return hits
+	}
+	hits = append(hits, hits[sortedCount:]...)
+	for appended := hits[count:]; len(appended) > 0; {
+		if output := &hits[sortedCount+len(appended)-1]; sortedCount > 0 && compareHits(hits[sortedCount-1], appended[len(appended)-1]) > 0 {
+			*output, sortedCount = hits[sortedCount-1], sortedCount-1
+		} else {
+			*output, appended = appended[len(appended)-1], appended[:len(appended)-1]
+		}
+	}
+	clear(hits[count:])
+	return hits[:count]
 }
 
 func compareHits(left, right replica.Hit) int {
