@@ -87,5 +87,5 @@ One flush node with `--memory-limit 512MiB` was offered 9,000 rows/s of 768 dime
 
 | | Before | After |
 |---|---|---|
-| Sealed rows | 34,000; 98,000 | 127,000; 162,000 |
-| Of those, encoded from their write buffer | 91%; 53% | 98%; 97% |
+| Sealed rows | 34,000; 98,000; 162,000 | 127,000; 162,000; 163,000 |
+| Of those, encoded from their write buffer | 91%; 53%; 48% | 98%; 97%; 97% |
