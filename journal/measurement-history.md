@@ -608,3 +608,103 @@ Checkpoint records do not shrink that way: they take up to one PUT a second, or 
 - A shard that gets one row a minute merges after 4 of every 10 seals, and writes each byte 6 times.
 
 Flush and query nodes count their requests in `veclog_objectstore_puts_total`, `_gets_total`, `_lists_total` and `_deletes_total`.
+
+## Further figures that the manual held
+
+### The production load
+
+Runs of 60 s on VMs with AVX-512 that had already been used: the defaults twice at b807f19, and a new topic (`--drift-fraction 0.25`) over 2.5 million rows at b7851bb.
+
+| Figure | 10 million rows | New topic | Target |
+|---|---|---|---|
+| Findable p99 | 109-116 ms | 56 ms | 50 ms: **missed** |
+| Findable maximum | 191-207 ms | 196 ms | 1 s |
+| Search p99 | 17-23 ms | **30 ms** | 25 ms |
+| Refused or failed | None | None | None |
+| Recall | 0.967 | 0.988 | 0.95 |
+
+The defaults take 21 cores, 680 MB/s of disk writes and **323** bytes a row on query nodes (target 190). Fresh VMs without AVX-512 last gave **2.2-2.5 s** and refusals, at 5e1c8f2.
+Over 100 million rows of 64 dimensions, only **2,683** of 4,000 searches/s complete, and **3,534** of 7,000 without writes.
+
+### A slow machine
+
+Six log, six query and three gateway and flush machines in three zones, over 6 million rows, near 9fdb233. Their hosts took up to half of some machines' cores.
+The targets are no refusal, a findable p99 within twice the normal one, and no call over 1 s. Each p99 is the median of the per-second ones in the worst 5 s.
+
+| Findable p99; longest call, in ms | Log machine | Query machine | Gateway machine |
+|---|---|---|---|
+| 60 ms late | 102; 250 | 90; 260 | 95; 244 |
+| Limited to 200 Mbit/s | 138; 795 | **163**; 498 | 80; 408 |
+| Stopped for 100 ms of every 400 | 94; 322 | 82; 222 | 113; 235 |
+| Disk limited to 40 MiB/s | 71; 271 | 78; 147 | 68; 146 |
+| Killed | 115; 276 | **210**; 643 | 77; 155 |
+| Paused | 87; 612 | **1,713; 2,175** | 75; 418 |
+
+Without a fault the p99 is 81-111 ms, twice the usual [floor](../docs/benchmarks.md) or more (target 1.5x: **missed**). The paused query machine's mirror had half of its cores, and **687 searches were refused**.
+A zone cut of 7 s gives 174 and 785 ms. Near 2ea6cab, a storage stall of 60 s gave 120 and 268 ms, and latency was normal 4 s after a 3 s pause of all nodes.
+
+With text embeddings, photo shoots and category filters over 3 million rows, only **2,451-2,865** searches/s completed on such machines, with a findable p99 of **0.8-2.5 s** and a recall of 0.98.
+The index's calibration doubles the cost of those searches. Its share of the miss was not separated from that of the busy hosts.
+
+A current index served 86 s after a 9-minute bulk load, and 5 minutes after `CreateIndex`.
+
+### Recall
+
+Outside it, keyword queries of 850,000 near-duplicate text embeddings have a recall of 0.994, with 0.2% below 0.5.
+
+| Data, 204,000 rows | Lowest recall | Entries scanned for a held-out query | For a query among rows newer than the training |
+|---|---|---|---|
+| Separate topics | 0.967 | 1,436 | 55,422 |
+| Photo shoots | 0.983 | 7,063 | 24,503 |
+| Text embeddings | 0.962 | 13,185 | 8,435 |
+
+### Writes on one machine
+
+The baseline is the first working version, commit e424568, run alternately.
+
+| At 40,000 rows/s | veclog | Baseline | Target |
+|---|---|---|---|
+| `peak-768`: acknowledgement p99 | 15-18 ms | 0.59-1.8 s | 20 ms |
+| Findable p99 | 30-40 ms | 1.1-2.6 s | 100 ms |
+| `peak`: acknowledgement p99 | 8.2-8.8 ms | 32-40 ms | 10 ms |
+| Findable p99 | 13-14 ms | 69-86 ms | 50 ms |
+| The same over 120 s | 17-73 ms | 301 ms | **Missed** once |
+| Cores; of query nodes in addition | 3.65-3.75; 1.4-1.6 | 13.2-13.4; 6.6-7.2 | 4 in all: **missed** |
+
+On a fresh machine, [slow disk periods](fresh-machine-tail.md) raise the two `peak-768` figures to 32-51 and 58-71 ms. Earlier, `peak-768` had a findable p99 of 40-45 ms with real embeddings, and 30 minutes of `peak` had 25 ms, with level memory, logs and segment counts.
+
+At two and ten times the capacity of thin log links, insert goodput is 95-111% and 80-112%; thin query links give **56-115%**. A restart with 100 million uncached rows took 15-16 s to the first search.
+
+### Scale
+
+| Separate machines, near ea02b90 | Result |
+|---|---|
+| 36 machines, 768 dimensions, 15 s | 207,000 rows/s. Nine took 39,400-54,900, depending on their slowest log machine |
+| Nine machines at twice their calculated capacity | 91-102% of the capacity, and a refusal's p99 of 2-9 ms, before [inserts waited for credits](insert-credits.md#result). With retries, 1,484 writes timed out |
+| `peak-768` on 15 machines in three zones, six runs | 2.43-2.48 bytes cross zones per byte of vector |
+| 96 machines †, 1,024 shards, 10,000 connections | 40,000 rows/s with a findable p99 of 237 ms |
+
+**2 billion rows** † of 64 dimensions, with one query replica, were loaded into 86 machines at 2.6 million rows/s by `veclog bench preload`, and verified.
+
+| Figure | Result | Target |
+|---|---|---|
+| Acknowledgement p99 under `peak` | 33 ms; 19 ms when empty | 1.5x: **missed** |
+| Most segments in a shard | 41 | 32: **missed** |
+| A lone exact search: median; maximum | 277; 1,593 ms | |
+| From destroying a query machine to the next complete read | 55 s | |
+
+### Exact search
+
+**Exact search** † is `veclog bench search-only` against Faiss 1.10's `IndexFlatIP` with batches of 32, each on 16 vCPUs with AVX2. The target is 2x. On data without near neighbors veclog is about half as fast, whereas Faiss does not depend on the data.
+
+| Rows | Top-10 searches/s | Over Faiss: top 10 | Top 100 | Top 1,000 |
+|---|---|---|---|---|
+| 1,000,000 x 64 | 11,177-13,719 | 2.8-3.2 | 2.3-2.7 | **0.8-0.9** |
+| 200,000 x 768 | 5,775-7,515 | 3.6-4.2 | **1.8**-2.1 | **0.7-0.9** |
+
+### Against Qdrant
+
+| | Runs | veclog | Qdrant | Ratio |
+|---|---|---|---|---|
+| Idle searches/s, open loop with a p99 under 50 ms | 1 | 13,200 | 5,200 | 2.5x |
+| Findable p99 at 10,000 rows/s | 1 | 54 ms | Over 10 s; it accepts 3,300 rows/s | |
