@@ -54,6 +54,8 @@ type shardLoader struct {
 	omitsCodes bool
 	// isReloading is true until the replica reads segments that were loaded with omitsCodes.
 	isReloading bool
+	// hasHadReplica is set once views of the cached files may exist.
+	hasHadReplica bool
 }
 
 func newShardLoader(shared *dependencies, collection *assignedCollection, shardIndex uint32) *shardLoader {
@@ -186,7 +188,7 @@ func (l *shardLoader) RebuildReplica(ctx context.Context, rebuild func(*replica.
 	if detached == nil {
 		config := l.getReplicaConfig(l.getSpace(), l.schema)
 		config.ReportCorruption = l.reportCorruption
-		detached = replica.New(config)
+		detached, l.hasHadReplica = replica.New(config), true
 	}
 	if rebuild(detached) {
 		l.metrics.rebuilds.Inc()
@@ -246,6 +248,11 @@ func (l *shardLoader) ReportSubscriptionEnd(cause error) {
 func (l *shardLoader) PrepareCache(ctx context.Context, m manifest.Manifest) error {
 	if err := l.cache.RetainSegments(l.shard.id, m); err != nil {
 		l.logger.Warn("cache cleanup failed", "error", err)
+	}
+	// A first load may be failing because of its codes. No view has mapped its files, so they can be rewritten in place.
+	if shouldOmit := l.shouldOmitCodes.Load(); !l.hasHadReplica && shouldOmit != l.omitsCodes {
+		l.loader.ReleaseSegments()
+		l.omitsCodes = shouldOmit
 	}
 	hasReplica := false
 	if l.AccessReplica(func(*replica.Replica) { hasReplica = true }); hasReplica {

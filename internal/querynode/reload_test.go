@@ -118,6 +118,33 @@ func TestChangesOfTheIndexDownloadNoSegment(t *testing.T) {
 	require.EqualValues(t, testShardCount, store.readCount.Load())
 }
 
+// firstSegmentStore fails the reads of all but the first segment of each shard.
+type firstSegmentStore struct{ objectstore.Store }
+
+func (s firstSegmentStore) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	if strings.HasSuffix(key, ".arrow") && !strings.Contains(key, "seal-000000000000-") {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return s.Store.Get(ctx, key)
+}
+
+// A first load that fails because the codes fill the disk must drop them once an index makes them unnecessary.
+func TestUnfinishedFirstLoadDropsItsCodes(t *testing.T) {
+	f := newFixture(t)
+	f.objects = firstSegmentStore{f.objects}
+	for shardIndex := range uint32(testShardCount) {
+		for keyIndex := range 200 {
+			if f.insertRow(makeKey(shardIndex, keyIndex), float32(keyIndex)); keyIndex%100 == 99 {
+				f.sealShard(shardIndex)
+			}
+		}
+	}
+	f.startNode()
+	f.waitForCodes(true)
+	f.createTrainedIndex()
+	f.waitForCodes(false)
+}
+
 func TestRestartsDownloadNoSegment(t *testing.T) {
 	f, store := startWithSegments(t)
 	f.stopNode()
