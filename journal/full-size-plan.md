@@ -31,3 +31,40 @@ A training of the preferred size takes about 19 GB, and the default memory limit
 One machine cannot say whether the steps work across a network, which rate each role's machine sustains over its link, or whether three full shards fit a query
 machine's disk and serve 3,000 calls/s on its seven cores. The first rehearsal had 18 full shards on 36 VMs. It failed, so a second one with 9 shards on 27
 (`plans/rehearsal`) asks whether the fixes hold, and whether a query machine can be replaced while the others' disks are nearly full.
+
+The VMs have AMD EPYC cores with AVX-512, 4 GiB a core and 24 GB of free disk. Their traffic passes through tunnels that use their cores, and their hosts took up to 43% of their CPU time.
+The vectors were generated, with one query replica. Each figure is from one run. **Neither rehearsal reached 3,000 searches/s.**
+
+| | First, at f25ac2b6 | Second, at da0e9541 |
+|---|---|---|
+| Rows; query machines | 140,625,000; 6 | 70,312,500; 3 |
+| Load with its final flush | 850 s, or 55,000 rows/s for each flush machine | 416 s, or 56,000 |
+| Training on a flush machine | 51,913 lists in 110 s, during the load | 50,329 lists in 163 s, after it |
+| Start of a cold query node with 23 million rows | 3 to 4 minutes | Failed; see below |
+| Its disk and anonymous memory | 19 GiB; 3.5 GB, and 4.0 GB under load | 19 GiB; 3.9 to 4.5 GB under load |
+| Count and 100,000 sampled keys | Right | Right |
+| Planted neighbors | The index missed 1 of 200 | The index and the exact searches found all |
+| Searches/s, of 3,000 | **901**, top 10 | **698**, top 1, including the first filters' build |
+| CPU time and entries of a call | About 2.5 ms; 120,000 | 2.1, 3.0 and 3.6 ms on the three machines; 120,000 |
+| Findable p50 and p99 in that overload | 147 ms; 6.4 s | 234 ms; 2.5 s |
+| Rows refused; wrong answers under load | 0; 0 | 0; 0 |
+| Recall against exact searches | The exact searches timed out on the full node | 0.98 of 100 neighbors |
+| Replacement of a query node by an empty one | Not run | Searches worked 214 s after its start |
+| Core-hours | 43 | 36 |
+
+**Loading is limited by the flush machines.** The log accepted up to 400,000 rows/s until its disks were nearly full, and then refused rows retryably. Sixteen flush machines would give about 880,000 rows/s (calculated).
+While they wrote index files in the first rehearsal, they sealed only 42,000 rows/s each.
+
+**The slowest machine sets the search rate.** In the first rehearsal one query machine lost 42% of its CPU time to its host, while the others were at most half busy. In the second, one lost 43%.
+A call here scans about three times the entries that it should at the full size, where the codebook has five times the lists and a node holds 1/86 of the hits; `veclog bench slice --query-nodes 86` measures that.
+Among 86 machines there will be such a slow one, so a call must take at most about 1.3 ms (7 cores x 57% / 3,000). `usage` now prints the stolen time.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A query node's disk filled, and its own shards stopped handing off | The slow machine's weight fell, and one of its shards moved to a node with 5 GB free. This was the first risk above | A move reserves its disk space, or is refused and goes to another node. In the second rehearsal both other nodes refused a dead node's shards, and said why |
+| All three query nodes filled their disks, and stayed failed | They started before the first training had ended, so they added the exact search's codes. Only a loaded shard could drop those | An unfinished first load drops them too, which only a unit test covers. In the rehearsal the nodes were restarted. The step `wait-for-training` avoids the case |
+| `verify` reported a missed planted neighbor as a violation | It required of the index what only exact searches promise | It checks exact searches, and reports the index's recall |
+
+For the move, the coordinator could instead have tracked each node's free space and each shard's size. That needs every manifest, and would still race with merges, so the target decides.
+
+A search for a planted query takes 0.5 s, and up to 2.9 s, because such a random vector is far from all other rows. A run of over an hour may also retrain, since a flush node's codebook [ignores the nodes' size](index-second-entry.md).
