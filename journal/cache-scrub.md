@@ -42,6 +42,21 @@ both versions live. A lookup whose hash matches but whose key differs now verifi
 
 That left omission. A damaged code, vector or position could make a scan reject a row that belongs in the result, until the scrub found it.
 
+## A checksum for each row
+
+This supersedes the 8-row checksums of this entry, and the bit for each block of a scan. With 40 keywords, verifying one scattered row read about 4 KB, which was 38% of a hybrid search.
+Each row now has a checksum of its position and key, and one of its version and attributes. Both follow that of its vector, off the heap, for 8 more bytes of disk a row.
+A tie, or a candidate whose attributes are omitted, verifies only its key.
+
+| Three or four alternating runs on a busy machine | 8 rows | Each row |
+|---|---|---|
+| `-bench VerifyRow/64`, a random row | 2.0-14 µs | 1.0-2.3 µs |
+| The same, in sequence | 111-226 ns | 124-446 ns |
+| 1,000 candidates of a keyword among 500,000 rows, in one process | 11-14 ms | 2.7-5.3 ms |
+| The same with `rank_by` | 10-14 ms | 3.9-5.2 ms |
+
+Rows in sequence cost more, and the searches of a batch no longer share the verification of a filter's rows. The cost of the latter was not measured.
+
 ## Verifying what a filter reads
 
 A filter read attributes before any verification. An offset outside the column ended the process, and any other damage could omit a hit. An

@@ -36,6 +36,23 @@ With 3 million rows, three facets took 12.4 ms before the last change.
 | A second round that asks only for the undecided values | Its views could differ from those of the first round, so the counts might describe no state of a shard |
 | A forward index of each row's elements | It would about double the size of a keyword column, and still read 4 million ordinals for 100,000 matches |
 
+### A second pass
+
+These are CPU milliseconds of one query node in a test process, for 100,000 matches of 500,000 sealed rows. Each is the range of four alternating passes.
+
+| Count | Before | After |
+|---|---|---|
+| Without facets | 2.5-3.2 | 1.6-2.9 |
+| Three facets | 5.3-6.3 | 4.0-6.1 |
+| One of them is a contributor | 7.5-10.6 | 6.1-8.8 |
+| Keywords | 13.7-17.7 | 10.4-13.8 |
+| Keywords, in one of the node's two shards | 15.1-20.7 | 9.0-11.3 |
+
+- **A node's files also hold the shards that a read omits.** A file of 188,000 rows with 3,000 matches got a threshold below that of its cached frequent terms, so each count read its dictionary.
+  That was 42% of a keyword facet in the cluster. Half of a source's threshold now follows its cost. A count also skips the partitions without matches, and stops once it cannot reach the threshold.
+- Caching the leaf of the superseded positions, and decoding bitmaps eight rows at a time, changed nothing measurable at first. The largest cost was a copy of the liveness tester for each row,
+  which Go makes of a variable that a `for` statement declares. The gains of these three were not separated.
+
 ## Ordered scans
 
 A query node estimates from the dictionaries which range of values holds a page, and reads the matches of that range. A range that was too short is followed by one four times as long.
@@ -56,5 +73,4 @@ A cursor holds a value and a key instead of a snapshot, so it never expires, but
 ## Wrong guess
 
 Reading a stored row was assumed to cost 0.3 µs, so up to 2,048 matches were read without the index. It costs 2 to 4 µs, because a checksum covers eight rows.
-At a limit of 128, three facets of 1,000 matches fell from 4.2 to 2.2 ms, and their newest 20 from 5.5 to 3.4 ms. A checksum for each row is the next thing to try: verification is
-also two thirds of an exact `rank_by`, and about 40% of a [hybrid search](hybrid-search.md).
+At a limit of 128, three facets of 1,000 matches fell from 4.2 to 2.2 ms, and their newest 20 from 5.5 to 3.4 ms. Each row has since got [its own checksums](cache-scrub.md#a-checksum-for-each-row), and the limit was not measured again.

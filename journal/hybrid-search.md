@@ -37,3 +37,22 @@ Verifying each tied row once, together with one verification of each candidate i
 | Arithmetic on doubles and direct conditions, without cel-go | 68 to 84 |
 
 A batch of 1,024 hybrid searches first reserved the candidates of every search until the last had ended, which is 260 MB. Each search now releases its own.
+
+The tables above precede [a checksum for each row](cache-scrub.md#a-checksum-for-each-row), which lowered verification from 38% of a hybrid search to 14%.
+
+## Against OpenSearch
+
+The target was twice OpenSearch's searches/s per core beside inserts, at equal recall. [`tools/text_peer`](../tools/text_peer/README.md#hybrid-search-against-opensearch) ran OpenSearch 3.5.0 with Lucene's HNSW,
+on 160,000 sentences with their 768-dimensional embeddings, in one shard without replicas. Both servers and the caller shared three vCPUs at a load average of about 100. Queries had 1 to 3 keywords, and went through HTTP.
+The figures are searches for each CPU second of all server processes beside 200 inserted rows/s, in three alternating trials of 10 s.
+
+| Candidates | veclog | Its recall | OpenSearch | Its recall | Ratio |
+|---|---|---|---|---|---|
+| 100 | 157, 100, 122 | 0.96 | 128, 89, 81 | 0.96-0.97 | **1.1-1.5** |
+| 1,000 | 41, 36, 42 | 0.95 | 51, 44, 44 | 0.95-0.96 | **0.8-0.95** |
+
+**The target is missed.** OpenSearch's fusion plugin was not available, so it computed both rankings and fused nothing. It also had one merged segment at the start, and refreshed once a second.
+Its first trials were a third as fast as its later ones, so a short comparison would have shown a false gain.
+
+The vector ranking is three quarters of the query node's time with 1,000 candidates, and half of that time is the rescoring of 3 KB vectors. Sorting all hits after each step and verifying the vectors after they had left the cache
+took 10% each. Both were changed before these trials, but the gain was within the noise. A fusion needs exact ranks only near the top, so ordering the deeper candidates by their estimates is the next thing to try.

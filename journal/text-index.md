@@ -68,8 +68,34 @@ tantivy has one dictionary, and reads no keys. Other runs of `and` gave 0.21 to 
 | `and` intersects before it reads lengths, and skips a file that lacks a word | With `and`, from 0.29 to 0.25-0.33: nothing measurable |
 | Removing the hits after the last of the best before each sort of ties | Nothing measurable, so it was not kept |
 
-**Ties cannot be skipped**, because the lowest keys win. If every row has the same length and no repeated word, as in `bench marketplace`, a search for one word reads the key of every match, at 130 to 230 ns each.
-Walking the keys in order and testing them would cost only `top_k` over the share of matches, and is the next thing to try.
+A later profile of `and` gave the dictionaries of the files 18%, the row lengths 13%, the probes 13%, the keys of the hits 9% and the memtable's chains 6%, mostly as cache misses.
+Deferring ties left the ratio at 0.26. Fewer and larger files are the next thing to try.
+
+## Ties
+
+The lowest keys win a tie. If every row has the same length and no repeated word, as in `bench marketplace`, a search for one word therefore read the key of every match.
+
+1. Candidates at the minimum score are kept without reading their rows, because a better row often excludes them.
+2. Beyond about the square root of `top_k` times the rows, the ranking skips ties. Its ordinary bounds cannot, because they have a margin for rounding.
+   The strict bound repeats the arithmetic of a score to find the longest row that could score higher, and converts that length to a block's stored cost.
+3. The search then scores growing ranges of the term index's column of keys, until enough rows have tied. That reads about `top_k` over the share of the ties.
+
+The first such search starts to index the keys. Until that ends, or if the ranges exceed eight rows for each posting, the search repeats and reads every tie.
+**The cost thus stays linear if the tied rows all have high keys, and with `group_by`.**
+
+These are CPU milliseconds of one query node in a test process, with 500,000 sealed rows of 40 keywords. Each is the range of four alternating passes.
+The second column includes the [checksum for each key](cache-scrub.md#a-checksum-for-each-row).
+
+| Search | Before | After |
+|---|---|---|
+| The most frequent word, 10 hits | 123-205 | 0.18-0.22 |
+| The two most frequent words | 129-165 | 0.17-0.21 |
+| The 30th word | 58-92 | 0.19-0.21 |
+| The 700th word | 7.2-11.6 | 0.48-0.77 |
+| The 3,000th word, whose ties are too few to skip | 1.8-2.7 | 0.38-0.65 |
+| The most frequent word, 1,000 candidates | 208-300 | 3.2-4.5 |
+
+The first limit on ties assumed that a row of a range costs as much as a tie, which left the 700th word at 2.7 to 3.4 ms. A tie is a scattered row, and costs several times more.
 
 ## Cost of a load
 
