@@ -159,6 +159,39 @@ The planned cell that [missed on 8 pairs](search-plan.md) had a recall of 0.995 
 | `shoots/fresh/grouped/top-10` | 0.965 | 1.000 | 0.0% | 1.000 | 204148 | 5.90 | 3095 | 2.64 |
 | `shoots/fresh/grouped/top-100` | 0.996 | 1.000 | 0.0% | 1.000 | 308349 | 2.02 | 35350 | 2.66 |
 
+## All 142 cells at 7eb5bd08
+
+Two cells of `clustered` failed before the fixes for [new topics](bugs/recall-of-filtered-new-topics.md) and for [searches beyond a cluster](bugs/recall-beyond-the-first-cluster.md). Each cell then met both limits, in one run of 200,000 rows on two pairs.
+`clustered` had 768 dimensions and 200 queries a cell, `real` text embeddings and 500 queries, and the others 384 dimensions and 500 queries.
+Only `clustered/fresh` ran with the final margin of shrunk cosines, its `grouped/top-100` with seed 2 and 100 queries. The other rows ran with the option before it, which differs only for queries with an unusual tail.
+
+| Queries | Cells | Lowest recall | Its cell | Highest share below 0.5 |
+|---|---|---|---|---|
+| `clustered/held-out` | 14 | 0.988 | `excluding/top-10` | 0 |
+| `clustered/fresh` | 14 | 0.974 | `correlated-2%/top-10` | 0 |
+| `shoots/held-out` | 14 | 0.992 | `unfiltered/top-100` | 0 |
+| `shoots/near` | 14 | 0.992 | `unfiltered/top-100` | 0 |
+| `shoots/fresh` | 14 | 0.966 | `correlated-10%/top-10` | 0 |
+| `keywords/held-out` | 10 | 0.993 | `keyword-10%/top-10` | 0 |
+| `keywords/near` | 10 | 0.995 | `keyword-10%/top-100` | 0 |
+| `keywords/fresh` | 10 | 0.968 | `keyword-10%/top-10` | 0.8% |
+| `real/held-out` | 14 | 0.965 | `unfiltered/top-100` | 0 |
+| `real/text` | 14 | 0.961 | `unfiltered/top-100` | 0 |
+| `real/fresh` | 14 | 0.977 | `correlated-10%/top-10` | 0 |
+
+**Some cells have little room.** These further runs used the final code:
+
+| Cell | Run | Recall | Below 0.5 |
+|---|---|---|---|
+| `shoots/fresh/correlated-10%/top-10` | 3,000 queries, seeds 1 and 2 | 0.954, 0.986 | 0.7%, 0.2% |
+| `keywords/fresh/keyword-10%/top-10` | 3,000 queries | 0.965 | 0.2% |
+| `clustered/fresh/correlated-2%/top-10` | 100 queries, seed 2 | 0.959 | 0 |
+
+At this size the `uncorrelated-1%` cells are exact searches, as are most with a rare keyword, so they do not test the lists. A filter for 1% of 505,000 text embeddings therefore ran in process, with 500 queries.
+Held-out rows had 0.958 on one set and 0.980 on three, and words 0.967 and 0.984. That agrees with a cluster's 0.945 on about 170 samples, whose standard error is about 0.02.
+
+Not run: CLIP images, `cosine` and `dot`, more than two pairs, and the check of `measured_recall`.
+
 ## Names of cells
 
 `--cells` selects cells by a regular expression.

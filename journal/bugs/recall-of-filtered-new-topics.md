@@ -23,4 +23,5 @@ Shrinkage removes three quarters of that cosine. Its margin suits an arbitrary r
 | **The same if the tail's squared norm is over 10 to 20 times the usual one** | 0.974 | 0.970 | 292 |
 
 That ratio is 26 to 60 in these clusters and at most 9.3 for CLIP texts. **Its limits are fitted to those two kinds of data**, and a query below them that has only unrelated rows may still lose over 3% in rescoring.
-The cell's queries are of five topics, whose errors are correlated, so it varies by about 0.01 between trainings.
+The cell's queries are of five topics, whose errors are correlated, so it varies: another seed gave 0.959.
+`clustered/fresh/grouped/top-10` has the same kind of neighbors. It rose from 0.974 to 0.990, and reads 50,000 vectors instead of 35,000.
