@@ -65,6 +65,9 @@ def test_text_and_rankings(client: veclog.Client, collection: str) -> None:
     assert (hybrid.keys, ranked.keys, plain.scores) == (list("acb"), list("cab"), None)
     np.testing.assert_equal(hybrid.scores, [1 / 63 + 1 / 61, 1 / 61, 1 / 62])
     np.testing.assert_equal(ranked.scores, [3, 2, np.nan])
+    np.testing.assert_equal([hit.score for hit in ranked], [3, 2, np.nan])
+    assert {hit.score for hit in plain} == {None}
+    assert [key for key, _distance, _attributes in hybrid] == hybrid.keys
     client.drop_text_index(collection)
     with pytest.raises(veclog.NotFoundError):
         client.describe_text_index(collection)

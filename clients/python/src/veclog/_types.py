@@ -122,12 +122,17 @@ class Shard:
     segment_count: int
 
 
-class Hit(NamedTuple):
-    """One result of a search."""
-
+class _HitTuple(NamedTuple):
     key: str
     distance: float
     attributes: Attributes
+
+
+class Hit(_HitTuple):
+    """One result of a search. It unpacks and compares as (key, distance, attributes), without its score."""
+
+    # None without text or rank_by, and NaN for a row whose rank_by fails.
+    score: float | None = None
 
 
 @dataclass(frozen=True)
@@ -170,7 +175,11 @@ class SearchResult:
         return len(self.keys)
 
     def __iter__(self) -> Iterator[Hit]:
-        return map(Hit, self.keys, self.distances.tolist(), self.attributes)
+        hits = list(map(Hit, self.keys, self.distances.tolist(), self.attributes))
+        if self.scores is not None:
+            for hit, score in zip(hits, self.scores.tolist(), strict=True):
+                hit.score = score
+        return iter(hits)
 
 
 @dataclass(frozen=True, eq=False)
