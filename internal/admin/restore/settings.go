@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -19,42 +18,45 @@ import (
 // depends on them, so a lost document is only a warning.
 func (s *sourceInspector) readSettings(ctx context.Context) error {
 	for _, collection := range s.collections {
-		index, err := shardcopy.RetryWithResult(ctx, func() (*metapb.Index, error) {
-			return bucket.ReadIndexSetting(ctx, s.config.Source, collection.schema.ID)
-		})
-		if bucket.IsMissingOrCorrupt(err) {
-			s.addWarning("Collection %q may lack its index; add it with `veclog index create`: %v", collection.schema.Name, err)
-		} else if err != nil {
-			return err
-		} else if index != nil && index.Codebook == nil {
-			index.Codebook = collection.findCodebook(ctx, s.config.Source)
-		}
-		collection.settings.Index = index
-		collection.settings.TextIndex, err = shardcopy.RetryWithResult(ctx, func() (*metapb.TextIndex, error) {
-			return bucket.ReadTextIndexSetting(ctx, s.config.Source, collection.schema.ID)
-		})
-		if bucket.IsMissingOrCorrupt(err) {
-			s.addWarning("Collection %q may lack its text index; add it with `veclog text-index create`: %v", collection.schema.Name, err)
-		} else if err != nil {
+		if err := s.readCollectionSettings(ctx, collection); err != nil {
 			return err
 		}
-		collection.settings.Schedule, err = shardcopy.RetryWithResult(ctx, func() (*metapb.SnapshotSchedule, error) {
-			return bucket.ReadScheduleSetting(ctx, s.config.Source, collection.schema.ID)
-		})
-		if bucket.IsMissingOrCorrupt(err) {
-			s.addWarning("Collection %q may lack its snapshot schedule; set it with `veclog snapshot schedule`: %v", collection.schema.Name, err)
+	}
+	return nil
+}
+
+func (s *sourceInspector) readCollectionSettings(ctx context.Context, collection *sourceCollection) error {
+	source, id, settings := s.config.Source, collection.schema.ID, collection.settings
+	for _, setting := range []struct {
+		warning string
+		read    func() error
+	}{
+		{"may lack its index; add it with `veclog index create`", func() (err error) {
+			if settings.Index, err = bucket.ReadIndexSetting(ctx, source, id); err == nil && settings.Index != nil && settings.Index.Codebook == nil {
+				settings.Index.Codebook = collection.findCodebook(ctx, source)
+			}
+			return err
+		}},
+		{"may lack its text index; add it with `veclog text-index create`", func() (err error) {
+			settings.TextIndex, err = bucket.ReadTextIndexSetting(ctx, source, id)
+			return err
+		}},
+		{"may lack its snapshot schedule; set it with `veclog snapshot schedule`", func() (err error) {
+			settings.Schedule, err = bucket.ReadScheduleSetting(ctx, source, id)
+			return err
+		}},
+		{"gets the tombstone retention of its creation; set it with `veclog collection tombstone-retention`", func() error {
+			retention, err := bucket.ReadTombstoneSetting(ctx, source, settings.Schema)
+			if err == nil {
+				settings.Schema.TombstoneRetentionNs = int64(retention)
+			}
+			return err
+		}},
+	} {
+		if err := shardcopy.Retry(ctx, setting.read); bucket.IsMissingOrCorrupt(err) {
+			s.addWarning("Collection %q %s: %v", collection.schema.Name, setting.warning, err)
 		} else if err != nil {
 			return err
-		}
-		retention, err := shardcopy.RetryWithResult(ctx, func() (time.Duration, error) {
-			return bucket.ReadTombstoneSetting(ctx, s.config.Source, collection.settings.Schema)
-		})
-		if bucket.IsMissingOrCorrupt(err) {
-			s.addWarning("Collection %q gets the tombstone retention of its creation; set it with `veclog collection tombstone-retention`: %v", collection.schema.Name, err)
-		} else if err != nil {
-			return err
-		} else {
-			collection.settings.Schema.TombstoneRetentionNs = int64(retention)
 		}
 	}
 	return nil
