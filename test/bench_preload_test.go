@@ -7,6 +7,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -32,5 +33,6 @@ func TestPreloadAndFirstTrainingNeedNoQueryNode(t *testing.T) {
 	report, _, err = runBench(t, "verify"+shared)
 	require.NoError(t, err)
 	require.Positive(t, report.CheckedKeyCount)
+	require.Equal(t, checker.RecallCounts{Expected: 200, Returned: 200}, report.RecallCounts["planted"])
 	require.EqualValues(t, 1, cluster.SumMetric("flush", "veclog_flush_index_trainings_total"))
 }

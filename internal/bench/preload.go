@@ -18,6 +18,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 )
 
+// An index tends to omit all planted neighbors of a query or none. At its default target of 0.95, the recall of
+// minJudgedSearchCount queries is below minPlantedRecall once in 3,000 runs.
+const (
+	minPlantedRecall     = 0.75
+	minJudgedSearchCount = 20
+	plantedNeighbors     = "planted"
+)
+
 func (c *Config) registerVerifyFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&c.PreloadRowCount, "rows", c.PreloadRowCount, "preloaded rows of all parts together")
 	flags.IntVar(&c.SampledKeyCount, "sampled-keys", c.SampledKeyCount, "random keys whose vectors are checked")
@@ -156,26 +164,30 @@ func (p *preloader) verifySampledKeys(ctx context.Context) error {
 }
 
 // verifyPlantedNeighbors searches one query at a time, so that the latency is that of a lone search. An index may omit a
-// neighbor, so its answers give a recall, and exact searches must find all.
+// neighbor, so its answers must reach minPlantedRecall, and exact answers must have all.
 func (p *preloader) verifyPlantedNeighbors(ctx context.Context) error {
 	latencies, hits := newLatencyRecorder(), make([][]checker.Hit, p.config.PlantedSearchCount)
 	defer func() { p.report.SearchLatency = SearchLatency(latencies.endInterval()) }()
-	findHits := func(index int, isExact bool) ([]checker.Hit, error) {
+	findHits := func(index int, isExact bool) (_ []checker.Hit, isAnswerExact bool, _ error) {
 		response, err := p.client.Search(ctx, p.collection, client.Query{Vector: p.set.GetQueryVector(uint64(index)), TopK: checker.PlantedNeighborCount, Exact: isExact})
 		if err != nil {
-			return nil, fmt.Errorf("search with exact=%t: %w", isExact, err)
+			return nil, false, fmt.Errorf("search with exact=%t: %w", isExact, err)
 		}
-		return load.ConvertHits(response.Hits), nil
+		return load.ConvertHits(response.Hits), response.Exact, nil
 	}
 	for index := range hits {
 		start := time.Now()
-		var err error
-		if hits[index], err = findHits(index, false); err != nil {
+		found, isExact, err := findHits(index, false)
+		if err != nil {
 			p.report.FailedSearchCount++
 			return err
 		}
 		latencies.recordLatency(time.Since(start))
-		p.set.CheckHits(p.set.GetQueryVector(uint64(index)), checker.Filter{}, hits[index])
+		if hits[index] = found; isExact || len(found) != checker.PlantedNeighborCount {
+			p.set.CheckSearch(uint64(index), found)
+		} else {
+			p.set.CheckHits(p.set.GetQueryVector(uint64(index)), checker.Filter{}, found)
+		}
 		p.report.CompletedSearchCount++
 	}
 	// Query nodes share one scan among concurrent exact searches.
@@ -183,7 +195,7 @@ func (p *preloader) verifyPlantedNeighbors(ctx context.Context) error {
 	exactHits := make([][]checker.Hit, len(hits))
 	for index := range hits {
 		group.Go(func() (err error) {
-			exactHits[index], err = findHits(index, true)
+			exactHits[index], _, err = findHits(index, true)
 			return err
 		})
 	}
@@ -192,8 +204,11 @@ func (p *preloader) verifyPlantedNeighbors(ctx context.Context) error {
 	}
 	for index := range hits {
 		p.set.CheckSearch(uint64(index), exactHits[index])
-		p.report.addRecallCounts(map[string]checker.RecallCounts{"planted": checker.CompareHits(hits[index], exactHits[index])})
+		p.report.addRecallCounts(map[string]checker.RecallCounts{plantedNeighbors: checker.CompareHits(hits[index], exactHits[index])})
 		p.report.ExactCheckCount++
+	}
+	if recall := computeRecall(p.report.RecallCounts[plantedNeighbors]); len(hits) >= minJudgedSearchCount && recall != nil && *recall < minPlantedRecall {
+		p.model.ReportViolation(checker.MissingRow, "the recall of planted neighbors is %.2f, expected at least %.2f", *recall, minPlantedRecall)
 	}
 	return nil
 }
