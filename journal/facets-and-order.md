@@ -53,6 +53,9 @@ These are CPU milliseconds of one query node in a test process, for 100,000 matc
 - Caching the leaf of the superseded positions, and decoding bitmaps eight rows at a time, changed nothing measurable at first. The largest cost was a copy of the liveness tester for each row,
   which Go makes of a variable that a `for` statement declares. The gains of these three were not separated.
 
+In the cluster, at load averages of 100 to 350, single runs that did not alternate gave 17 and 14 ms for three facets before and after, 23 and 23 with a contributor, and 105 and 81 for keywords.
+**Those still miss the target.** A keyword facet no longer reads a dictionary, but intersects the postings of every element that has more of them than the threshold.
+
 ## Ordered scans
 
 A query node estimates from the dictionaries which range of values holds a page, and reads the matches of that range. A range that was too short is followed by one four times as long.

@@ -39,6 +39,7 @@ Verifying each tied row once, together with one verification of each candidate i
 A batch of 1,024 hybrid searches first reserved the candidates of every search until the last had ended, which is 260 MB. Each search now releases its own.
 
 The tables above precede [a checksum for each row](cache-scrub.md#a-checksum-for-each-row), which lowered verification from 38% of a hybrid search to 14%.
+Single runs on a much busier machine gave 30 ms before and 20 after, 26 and 26 with `rank_by`, and 233 and 142 with `exact`.
 
 ## Against OpenSearch
 
