@@ -72,6 +72,8 @@ type CatalogState struct {
 	keyCount int64
 	// gatewayProcesses holds the process IDs that log nodes admit.
 	gatewayProcesses map[uint64]bool
+	// livenessRevisions holds the revision of the last registration of each of LiveNodes.
+	livenessRevisions map[string]int64
 	// retirementRevision is that of the last RetireGateway.
 	retirementRevision int64
 	// nameHolders holds the ID that each name is reserved for, also if that collection is soft-deleted or dropped.
@@ -151,6 +153,7 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		Schedules:           map[uint64]*metapb.SnapshotSchedule{},
 		Restores:            map[uint64]*metapb.Restore{},
 		gatewayProcesses:    map[uint64]bool{},
+		livenessRevisions:   map[string]int64{},
 		nameHolders:         map[string]uint64{},
 		nameRevisions:       map[string]int64{},
 		dropRevisions:       map[uint64]int64{},
@@ -200,7 +203,7 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 	case retirementKey:
 		return func(s *CatalogState) { s.retirementRevision = revision }, nil
 	case livenessPrefix:
-		return func(s *CatalogState) { s.LiveNodes[name] = true }, nil
+		return func(s *CatalogState) { s.LiveNodes[name], s.livenessRevisions[name] = true, revision }, nil
 	case drainPrefix:
 		return func(s *CatalogState) { s.Draining[name], s.RemovedNodes[name] = true, len(value) > 0 }, nil
 	case collectionPrefix:

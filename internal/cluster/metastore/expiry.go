@@ -41,6 +41,13 @@ func NewExpirer(snapshotStore SnapshotStore) *Expirer {
 	return &Expirer{snapshotStore: snapshotStore, readMonotonicClock: func() time.Duration { return time.Since(origin) }, stored: clockReading{value: -1}}
 }
 
+// SelectExpiryNode returns the one of flushNodes, which must not be empty, that should call DeleteExpired: the one whose last
+// registration is oldest. A restarted node lacks the time since the last write of the clock, and its next write would make
+// the other nodes discard that time too.
+func (s *CatalogState) SelectExpiryNode(flushNodes []string) string {
+	return slices.MinFunc(flushNodes, func(x, y string) int { return cmp.Compare(s.livenessRevisions[x], s.livenessRevisions[y]) })
+}
+
 // recordReading keeps the highest value, with the earliest time at which it is known.
 func (e *Expirer) recordReading(reading clockReading) clockReading {
 	e.mutex.Lock()

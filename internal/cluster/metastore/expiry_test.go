@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -53,23 +52,32 @@ func TestDropDoesNotExpireDuringItsRecovery(t *testing.T) {
 	require.Equal(t, map[uint64]bool{id: true}, snapshotStore.GetState().SoftDeleted)
 }
 
-// Only the first flush node writes the expiry clock, and the others adopt its value.
+// One flush node writes the expiry clock, and the others adopt its value. The restart is shorter than the lease.
 func TestRestartOfTheFirstFlushNodeDelaysNoExpiryWhileAnotherRuns(t *testing.T) {
 	t.Parallel()
 	server := metatest.Start(t)
 	snapshotStore := metastore.SnapshotStore{Catalog: server.Catalog}
 	beginSnapshot(t, snapshotStore, createCollection(t, server, "photos").Id, "a")
 	now := time.Hour
-	first := metastore.NewExpirerWithClock(snapshotStore, func() time.Duration { return now })
-	second := metastore.NewExpirerWithClock(snapshotStore, func() time.Duration { return now })
-	const restartTime = time.Hour + 50*time.Second
+	names, expirers := []string{"flush-0", "flush-1"}, map[string]*metastore.Expirer{}
+	startNode := func(name string, startTime time.Duration) {
+		expirers[name] = metastore.NewExpirerWithClock(snapshotStore, func() time.Duration { return now - startTime })
+		require.NoError(t, server.Store.RegisterNodeWithoutLease(t.Context(), &metapb.Node{Name: name, Role: metapb.RoleFlush}))
+		_, err := server.Catalog.Sync(t.Context())
+		require.NoError(t, err)
+	}
+	for _, name := range names {
+		startNode(name, 0)
+	}
 	// The record expires after 2 minutes.
 	for ; now <= time.Hour+150*time.Second; now += 10 * time.Second {
-		if now == restartTime {
-			first = metastore.NewExpirerWithClock(snapshotStore, func() time.Duration { return now - restartTime })
+		if now == time.Hour+50*time.Second {
+			startNode(names[0], now)
 		}
-		require.NoError(t, first.DeleteExpired(t.Context()))
-		second.HasWork(snapshotStore.GetState())
+		require.NoError(t, expirers[snapshotStore.GetState().SelectExpiryNode(names)].DeleteExpired(t.Context()))
+		for _, expirer := range expirers {
+			expirer.HasWork(snapshotStore.GetState())
+		}
 	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, snapshotStore.GetState().CollectionSnapshots) })
+	require.Empty(t, snapshotStore.GetState().CollectionSnapshots)
 }

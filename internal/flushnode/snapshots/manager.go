@@ -108,7 +108,7 @@ func (m *Manager) runTask(ctx context.Context, key taskKey, run task) {
 	}
 }
 
-// planTasks divides restores among the usable flush nodes, and gives all other work but the expiry of fences to the first.
+// planTasks divides restores among the usable flush nodes, and gives all other work but expiry to the first.
 // Two nodes that disagree about that only repeat each other's work.
 func (m *Manager) planTasks(catalog *metastore.CatalogState, now time.Time) map[taskKey]task {
 	nodes := catalog.ListUsableFlushNodes()
@@ -127,12 +127,11 @@ func (m *Manager) planTasks(catalog *metastore.CatalogState, now time.Time) map[
 			tasks[taskKey{"expire_fence", fmt.Sprintf("%016x", fence.Id)}] = func(ctx context.Context) error { return m.expireFence(ctx, id, fence) }
 		}
 	}
-	hasExpiryWork := m.expirer.HasWork(catalog)
+	if m.expirer.HasWork(catalog) && rank >= 0 && catalog.SelectExpiryNode(nodes) == m.NodeName {
+		tasks[taskKey{"expire_snapshots", ""}] = m.expirer.DeleteExpired
+	}
 	if rank != 0 {
 		return tasks
-	}
-	if hasExpiryWork {
-		tasks[taskKey{"expire_snapshots", ""}] = m.expirer.DeleteExpired
 	}
 	for id := range catalog.SoftDeleted {
 		record := catalog.CollectionSnapshots[id]

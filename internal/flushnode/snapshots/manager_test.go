@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
@@ -31,4 +32,18 @@ func TestDrainedNodeGetsTasksOnlyIfNoOtherIsUsable(t *testing.T) {
 	require.Equal(t, []string{"flush-1"}, listSchedulingNodes())
 	catalog.LiveNodes["flush-1"] = false
 	require.Equal(t, []string{"flush-0"}, listSchedulingNodes())
+}
+
+func TestOnlyTheEarliestRegisteredNodeRunsExpiry(t *testing.T) {
+	server := metatest.Start(t)
+	for _, name := range []string{"flush-1", "flush-0"} {
+		server.Store.RegisterNode(t.Context(), &metapb.Node{Name: name, Role: metapb.RoleFlush})
+		_, err := server.Catalog.WaitUntil(t.Context(), func(state *metastore.CatalogState) bool { return state.LiveNodes[name] })
+		require.NoError(t, err)
+	}
+	catalog := *server.Catalog.GetState()
+	catalog.CollectionSnapshots = map[uint64]*metapb.CollectionSnapshot{1: {Id: 1, ExpireUnixMs: 1}}
+	key := taskKey{"expire_snapshots", ""}
+	require.Contains(t, NewManager(Config{NodeName: "flush-1"}).planTasks(&catalog, time.Now()), key)
+	require.NotContains(t, NewManager(Config{NodeName: "flush-0"}).planTasks(&catalog, time.Now()), key)
 }
