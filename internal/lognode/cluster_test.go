@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -52,6 +53,8 @@ type testNode struct {
 	name, directory string
 	// fileSystem is nil for the real one.
 	fileSystem wal.FileSystem
+	// listenAddress and advertiseAddress are empty for the defaults.
+	listenAddress, advertiseAddress string
 	// runtime is nil while the node is stopped.
 	runtime *node.Runtime
 	cancel  context.CancelFunc
@@ -93,6 +96,7 @@ func (c *testCluster) openRuntime(name, role, directory string) *node.Runtime {
 
 func (c *testCluster) startNode(n *testNode, rules ...faults.Rule) {
 	runtime := c.openRuntime(n.name, "log", n.directory)
+	runtime.ListenAddress, runtime.AdvertiseAddress = cmp.Or(n.listenAddress, runtime.ListenAddress), n.advertiseAddress
 	runtime.Faults.SetRules(rules...)
 	adminAddress := runtime.AdminAddress
 	ctx, cancel := context.WithCancel(context.Background())

@@ -47,7 +47,9 @@ func (s *peerServer) Probe(call peerpb.Peer_ProbeServer) error {
 	isFirst := true
 	return serveStream(s.node, call.Recv, func(request *peerpb.ProbeRequest) error {
 		// The disk of a replaced process would contradict its successor's, which then receives no replica.
-		if address := request.SenderAddress; address != "" && address != s.node.runtime.Catalog.GetState().Nodes[request.Sender].GetAddress() {
+		registration := s.node.runtime.Catalog.GetState().Nodes[request.Sender]
+		if request.SenderAddress != "" && request.SenderAddress != registration.GetAddress() ||
+			request.SenderDirectoryId != "" && request.SenderDirectoryId != registration.GetDirectoryId() {
 			request.StoreId = 0
 		}
 		response, err := s.node.host.AnswerProbe(request, isFirst)

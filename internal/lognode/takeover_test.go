@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 )
@@ -237,14 +236,9 @@ func TestPeerReconnectsForASuccessorAtTheSameAddress(t *testing.T) {
 		return peer.runtime.Catalog.GetState().Nodes[replaced.name].DirectoryId == successor.DirectoryId
 	})
 
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	err := wait.PollUntil(ctx, 10*time.Millisecond, func() bool { return c.getMetric(peer, "veclog_log_peer_failures_total") > failureCount })
+	c.waitUntil("the peer ends its streams", func() bool { return c.getMetric(peer, "veclog_log_peer_failures_total") > failureCount })
 	replaced.runtime.Faults.SetRules()
 	c.requireReplacedExit(replaced)
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.NoError(t, err, "the peer keeps its streams to the replaced process")
-	})
 }
 
 // An outage of the meta nodes ends the lease of a successor that still answers.

@@ -191,7 +191,7 @@ The [journal](../README.md) has the design decisions.
 | [mapped-read-error](mapped-read-error.md) | A read error in a mapped file ended a query node | Fixed |
 | [purge-behind-corrupt-segment](purge-behind-corrupt-segment.md) | A corrupt segment stopped the purge of its shard | Fixed |
 | [retained-versions-status](retained-versions-status.md) | Status omitted versions that cannot be erased | Fixed |
-| [expiry-during-downtime](expiry-during-downtime.md) | Frequent restarts of flush nodes stopped expiry; a restart of the first still delays it | Open |
+| [expiry-during-downtime](expiry-during-downtime.md) | Restarts of flush nodes stopped or delayed expiry | Fixed |
 | [declared-timestamp-operand-order](declared-timestamp-operand-order.md) | Equality with a declared timestamp depended on operand order | Fixed |
 | [filter-silent-mismatches](filter-silent-mismatches.md) | Five filter forms matched the wrong rows | Fixed |
 | [condition-outcomes](condition-outcomes.md) | Costly conditions skipped rows; skipped rows failed updates | Fixed |
@@ -335,7 +335,7 @@ The [journal](../README.md) has the design decisions.
 | [meta-two-voters](meta-two-voters.md) | One lost disk ends the quorum of two meta nodes | Fixed |
 | [meta-killed-starts](meta-killed-starts.md) | Two killed starts discarded an intact meta disk | Fixed |
 | [overlapping-map-entries](overlapping-map-entries.md) | A small malformed insert took exponential time | Fixed |
-| [replaced-log-node-returns](replaced-log-node-returns.md) | A replaced log node took its name back; one delay remains | Open |
+| [replaced-log-node-returns](replaced-log-node-returns.md) | A replaced log node took its name back | Fixed |
 | [log-all-disks-hang](log-all-disks-hang.md) | Strong reads stop if all log disks hang, one after another; no bug | Current |
 | [status-leader-without-metadata](status-leader-without-metadata.md) | The status blamed a flush node for a log leader's broken links | Fixed |
 | [calibration-after-scale-out](calibration-after-scale-out.md) | The calibration was not repeated after a scale-out or an upgrade | Superseded by [recall-feedback](../recall-feedback.md) |

@@ -35,11 +35,11 @@ We use the successor's answer, not the age of its lease, because an outage of th
 **Tests.** `TestReplacedProcessCreatesNoReplicaAndExits`, `TestRestartOfAReplacedProcessStaysIdleAfterItsSuccessorHasAnswered`, `TestProcessThatIsReplacedDuringItsStartStoresNoExclusions` and `TestPeersLeaveAReplacedProcessThatLacksOnlyTheMetaNodes` each failed without their part.
 `TestLaterLogProcessKeepsTheName` and `TestEarlierPlacementsEndAtTheFirstRegistration` cover the metadata, `TestDeletedRecordHidesNoSuccessor` and `TestProcessExitsAfterASuccessorWithAnEqualRecord` the second fix. The finder's scripts pass.
 
-## Open: a successor under the same DNS name
+## A successor under the same DNS name
 
 The further test gave both processes one DNS name, and cut the earlier one off from only the meta nodes. Its peers kept their streams to it, so the successor was not ready after 30 s (two runs). Writes continued, and nothing was lost.
-It ends when the earlier process stops or reaches the meta nodes. Streams and probes compare only addresses; they would have to compare directory IDs too. We had no time to build and test that.
-`TestPeerReconnectsForASuccessorAtTheSameAddress` asserts the first half, and is expected to fail.
+Streams, shared connections and probes compared only addresses. They now compare directory IDs too: a change closes the connections, which resolves the name again, and a peer ignores the store ID in the earlier process's probes.
+`TestSuccessorAtTheSameAddressGetsReplicas` runs both processes behind one forwarded address. A connection that is opened while the name still resolves to the earlier process stays with it.
 
 ## A restart during an outage of the meta nodes
 

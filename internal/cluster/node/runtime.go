@@ -237,7 +237,7 @@ func (r *Runtime) Connect(nodeName string) (*grpc.ClientConn, error) {
 	if registration == nil {
 		return nil, fmt.Errorf("node %q is not registered", nodeName)
 	}
-	return r.Connections.Get(r.GetIdentity(nodeName), registration.Address)
+	return r.Connections.GetForDirectory(r.GetIdentity(nodeName), registration.Address, registration.DirectoryId)
 }
 
 // FindRegistration returns the record of the node named nodeName, or nil if it has no address that may be dialed.

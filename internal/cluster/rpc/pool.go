@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -19,32 +20,46 @@ type Pool struct {
 
 	mutex sync.Mutex
 	// connections is nil after Close.
-	connections map[Identity]*grpc.ClientConn
+	connections map[Identity]sharedConnection
+}
+
+type sharedConnection struct {
+	*grpc.ClientConn
+	// directoryID is empty until a caller has stated it.
+	directoryID string
 }
 
 // NewPool returns a pool that dials with DialOptions, overridden by extraOptions.
 func NewPool(extraOptions ...grpc.DialOption) *Pool {
-	return &Pool{options: append(DialOptions(), extraOptions...), connections: map[Identity]*grpc.ClientConn{}}
+	return &Pool{options: append(DialOptions(), extraOptions...), connections: map[Identity]sharedConnection{}}
 }
 
 // Get returns the shared connection to a node. It connects lazily and reconnects by itself. A change of
 // address closes the previous connection, which ends its streams.
 func (p *Pool) Get(identity Identity, address string) (*grpc.ClientConn, error) {
+	return p.GetForDirectory(identity, address, "")
+}
+
+// GetForDirectory is Get, but a change of a non-empty directoryID also closes the previous connection. That may lead to a replaced
+// process, because only a new connection resolves a DNS name again.
+func (p *Pool) GetForDirectory(identity Identity, address, directoryID string) (*grpc.ClientConn, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.connections == nil {
 		return nil, errPoolClosed
 	}
 	if connection, ok := p.connections[identity]; ok {
-		if GetAddress(connection) == address {
-			return connection, nil
+		connection.directoryID = cmp.Or(connection.directoryID, directoryID)
+		if GetAddress(connection.ClientConn) == address && (directoryID == "" || directoryID == connection.directoryID) {
+			p.connections[identity] = connection
+			return connection.ClientConn, nil
 		}
 		delete(p.connections, identity)
 		go connection.Close()
 	}
 	connection, err := p.Dial(identity, address)
 	if err == nil {
-		p.connections[identity] = connection
+		p.connections[identity] = sharedConnection{connection, directoryID}
 	}
 	return connection, err
 }

@@ -61,3 +61,20 @@ func TestAddressChangeClosesThePreviousConnection(t *testing.T) {
 	require.True(t, previous.WaitForStateChange(t.Context(), connectivity.Idle))
 	require.Equal(t, connectivity.Shutdown, previous.GetState())
 }
+
+func TestDirectoryChangeClosesThePreviousConnection(t *testing.T) {
+	identity, pool := Identity{"a", "log-0"}, NewPool()
+	defer pool.Close()
+	address := startServer(t, identity)
+	connect := func(directoryID string) *grpc.ClientConn {
+		connection, err := pool.GetForDirectory(identity, address, directoryID)
+		require.NoError(t, err)
+		return connection
+	}
+	previous := connect("")
+	require.Same(t, previous, connect("replaced"))
+	require.Same(t, previous, connect(""))
+	require.NotSame(t, previous, connect("successor"))
+	require.True(t, previous.WaitForStateChange(t.Context(), connectivity.Idle))
+	require.Equal(t, connectivity.Shutdown, previous.GetState())
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
@@ -100,7 +101,7 @@ func (l *Link) repeatStream(dial dialFunc, run streamFunc, handleFailure func(er
 		state := l.config.Runtime.Catalog.GetState()
 		err, delay := errUnregisteredPeer, unregisteredPeerDelay
 		if registration := l.config.Runtime.FindRegistration(state, l.peer.GetName()); registration != nil {
-			err, delay = l.runStream(dial, registration.Address, run), ReconnectDelay
+			err, delay = l.runStream(dial, registration, run), ReconnectDelay
 		}
 		if l.ctx.Err() == nil {
 			handleFailure(err)
@@ -110,8 +111,8 @@ func (l *Link) repeatStream(dial dialFunc, run streamFunc, handleFailure func(er
 }
 
 // runStream uses a new connection, which after a partition is not held up by TCP's retransmission backoff.
-func (l *Link) runStream(dial dialFunc, address string, run streamFunc) error {
-	connection, err := dial(address)
+func (l *Link) runStream(dial dialFunc, registration *metapb.Node, run streamFunc) error {
+	connection, err := dial(registration.Address)
 	if err != nil {
 		return err
 	}
@@ -120,10 +121,11 @@ func (l *Link) runStream(dial dialFunc, address string, run streamFunc) error {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	go func() {
-		// A process that was replaced under its name still answers until it learns of that.
+		// A process that was replaced under its name still answers until it learns of that. If its successor has the same
+		// DNS name, only the directory ID differs, and only a new connection resolves that name again.
 		_, _ = l.config.Runtime.Catalog.WaitUntil(ctx, func(state *metastore.CatalogState) bool {
-			registration := state.Nodes[l.peer.GetName()]
-			return registration != nil && registration.Address != address
+			current := state.Nodes[l.peer.GetName()]
+			return current != nil && (current.Address != registration.Address || current.DirectoryId != registration.DirectoryId)
 		})
 		cancel()
 	}()

@@ -90,7 +90,7 @@ func (s *probeStream) sendRequests(ctx context.Context) error {
 			return ctx.Err()
 		}
 		request := s.link.peer.BuildProbe(queries)
-		request.SenderAddress = s.link.config.Runtime.AdvertiseAddress
+		request.SenderAddress, request.SenderDirectoryId = s.link.config.Runtime.AdvertiseAddress, s.link.config.Runtime.DirectoryID
 		if err := s.call.Send(request); err != nil {
 			return err
 		}

@@ -476,8 +476,10 @@ type ProbeRequest struct {
 	UnavailableTargets []string `protobuf:"bytes,6,rep,name=unavailable_targets,json=unavailableTargets,proto3" json:"unavailable_targets,omitempty"`
 	// The address in the sender's own record.
 	SenderAddress string `protobuf:"bytes,7,opt,name=sender_address,json=senderAddress,proto3" json:"sender_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The directory ID in that record. It distinguishes a replaced process from a successor with the same address.
+	SenderDirectoryId string `protobuf:"bytes,8,opt,name=sender_directory_id,json=senderDirectoryId,proto3" json:"sender_directory_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -555,6 +557,13 @@ func (x *ProbeRequest) GetUnavailableTargets() []string {
 func (x *ProbeRequest) GetSenderAddress() string {
 	if x != nil {
 		return x.SenderAddress
+	}
+	return ""
+}
+
+func (x *ProbeRequest) GetSenderDirectoryId() string {
+	if x != nil {
+		return x.SenderDirectoryId
 	}
 	return ""
 }
@@ -1755,7 +1764,7 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\x05R\x04type\"\xf9\x01\n" +
+	"\x04type\x18\x03 \x01(\x05R\x04type\"\xa9\x02\n" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12%\n" +
 	"\x0ecollection_ids\x18\x02 \x03(\x06R\rcollectionIds\x12\x16\n" +
@@ -1764,7 +1773,8 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"replicaIds\x12\x19\n" +
 	"\bstore_id\x18\x05 \x01(\x06R\astoreId\x12/\n" +
 	"\x13unavailable_targets\x18\x06 \x03(\tR\x12unavailableTargets\x12%\n" +
-	"\x0esender_address\x18\a \x01(\tR\rsenderAddress\"\xdb\x02\n" +
+	"\x0esender_address\x18\a \x01(\tR\rsenderAddress\x12.\n" +
+	"\x13sender_directory_id\x18\b \x01(\tR\x11senderDirectoryId\"\xdb\x02\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12%\n" +
 	"\x0ereaches_sender\x18\x02 \x01(\bR\rreachesSender\x12-\n" +

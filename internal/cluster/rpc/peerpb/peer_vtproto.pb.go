@@ -195,6 +195,7 @@ func (m *ProbeRequest) CloneVT() *ProbeRequest {
 	r.Sender = m.Sender
 	r.StoreId = m.StoreId
 	r.SenderAddress = m.SenderAddress
+	r.SenderDirectoryId = m.SenderDirectoryId
 	if rhs := m.CollectionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -921,6 +922,9 @@ func (this *ProbeRequest) EqualVT(that *ProbeRequest) bool {
 		}
 	}
 	if this.SenderAddress != that.SenderAddress {
+		return false
+	}
+	if this.SenderDirectoryId != that.SenderDirectoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1925,6 +1929,13 @@ func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SenderDirectoryId) > 0 {
+		i -= len(m.SenderDirectoryId)
+		copy(dAtA[i:], m.SenderDirectoryId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SenderDirectoryId)))
+		i--
+		dAtA[i] = 0x42
 	}
 	if len(m.SenderAddress) > 0 {
 		i -= len(m.SenderAddress)
@@ -3326,6 +3337,10 @@ func (m *ProbeRequest) SizeVT() (n int) {
 		}
 	}
 	l = len(m.SenderAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.SenderDirectoryId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5141,6 +5156,38 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.SenderAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderDirectoryId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SenderDirectoryId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9374,6 +9421,42 @@ func (m *ProbeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.SenderAddress = stringValue
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderDirectoryId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.SenderDirectoryId = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
