@@ -34,3 +34,19 @@ func (s *Store) ReplayEvents(events []*clientv3.Event) (history []*CatalogState)
 
 // CancelCalls ends the calls and watches, as a change of endpoint does.
 func (s *Store) CancelCalls() { s.etcd.endpoints.cancelCalls(s.etcd.endpoints.selected.Load().client) }
+
+// PauseKeyReads takes all permits of the keyReader, which must be idle.
+func (s *Store) PauseKeyReads() (resume func()) {
+	s.keyReader.permits.TryAcquire(maxRunningReadBatches)
+	return func() { s.keyReader.permits.Release(maxRunningReadBatches) }
+}
+
+// CountOpenBatchKeys returns the size of the batch that the keyReader is filling.
+func (s *Store) CountOpenBatchKeys() int {
+	s.keyReader.mutex.Lock()
+	defer s.keyReader.mutex.Unlock()
+	if s.keyReader.openBatch == nil {
+		return 0
+	}
+	return len(s.keyReader.openBatch.operations)
+}

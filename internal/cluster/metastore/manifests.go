@@ -22,7 +22,7 @@ const firstFenceTimeSuffix = "/first-time"
 
 // GetFirstFenceTime returns when the shard got its first owner, or the zero time if that is not recorded.
 func (s *Store) GetFirstFenceTime(ctx context.Context, id shard.ID) (time.Time, error) {
-	stored, err := s.etcd.readRange(ctx, fencePrefix+id.String()+firstFenceTimeSuffix)
+	stored, err := s.keyReader.readKey(ctx, fencePrefix+id.String()+firstFenceTimeSuffix)
 	if err != nil || stored.Count == 0 {
 		return time.Time{}, err
 	}
@@ -35,7 +35,7 @@ func (s *Store) GetFirstFenceTime(ctx context.Context, id shard.ID) (time.Time, 
 func (s *Store) FenceShard(ctx context.Context, id shard.ID, owner string) (manifest.Manifest, error) {
 	fenceKey := fencePrefix + id.String()
 	for {
-		fence, err := s.etcd.readRange(ctx, fenceKey)
+		fence, err := s.keyReader.readKey(ctx, fenceKey)
 		if err != nil {
 			return manifest.Manifest{}, err
 		}
@@ -98,20 +98,12 @@ func (s *Store) CommitManifest(ctx context.Context, id shard.ID, next manifest.M
 	return nil
 }
 
-// maxManifestReads bounds the concurrent reads of a node, which at its start makes one for each shard.
+// maxManifestReads bounds the concurrent calls of ListManifests, which a starting flush node makes for each collection.
 const maxManifestReads = 32
-
-func (s *Store) readManifestRange(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
-	if err := s.manifestReadPermits.Acquire(ctx, 1); err != nil {
-		return nil, fmt.Errorf("meta nodes did not answer: %w", err)
-	}
-	defer s.manifestReadPermits.Release(1)
-	return s.etcd.readRange(ctx, key, options...)
-}
 
 // GetManifest reads the last committed manifest linearizably. It returns the zero value if there is none.
 func (s *Store) GetManifest(ctx context.Context, id shard.ID) (manifest.Manifest, error) {
-	stored, err := s.readManifestRange(ctx, manifestPrefix+id.String())
+	stored, err := s.keyReader.readKey(ctx, manifestPrefix+id.String())
 	if err != nil || stored.Count == 0 {
 		return manifest.Manifest{}, err
 	}
@@ -120,7 +112,11 @@ func (s *Store) GetManifest(ctx context.Context, id shard.ID) (manifest.Manifest
 
 // ListManifests reads a collection's committed manifests linearizably, by shard index.
 func (s *Store) ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error) {
-	listing, err := s.readManifestRange(ctx, formatCollectionKey(manifestPrefix, collectionID), clientv3.WithPrefix())
+	if err := s.manifestReadPermits.Acquire(ctx, 1); err != nil {
+		return nil, fmt.Errorf("meta nodes did not answer: %w", err)
+	}
+	defer s.manifestReadPermits.Release(1)
+	listing, err := s.etcd.readRange(ctx, formatCollectionKey(manifestPrefix, collectionID), clientv3.WithPrefix())
 	if err != nil {
 		return nil, err
 	}

@@ -55,6 +55,7 @@ type Store struct {
 	// localCopy is nil without Config.LocalCopyPath.
 	localCopy           *localCopy
 	manifestReadPermits *semaphore.Weighted
+	keyReader           *keyReader
 }
 
 // Open returns a Store without waiting for a connection. The Store outlives ctx, until Close.
@@ -71,6 +72,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		readWallClock:       time.Now,
 		manifestReadPermits: semaphore.NewWeighted(maxManifestReads),
 	}
+	store.keyReader = newKeyReader(&store.etcd)
 	store.etcd.lifetime, store.etcd.cancel = context.WithCancel(SkipConfirmation(context.WithoutCancel(ctx)))
 	if config.ReadLogGeneration != nil {
 		store.etcd.confirmation = &termConfirmation{readLogGeneration: config.ReadLogGeneration, lock: semaphore.NewWeighted(1)}
