@@ -250,7 +250,7 @@ func (s *replicaSet) startRebalance() *metapb.Move {
 	}
 	for _, source := range slices.Backward(slices.SortedStableFunc(slices.Values(s.members), s.compareMembers)) {
 		target := s.findTarget(source)
-		if target == nil || s.compareCosts(target, source, source) >= 0 {
+		if target == nil || target.IsRecovering || s.compareCosts(target, source, source) >= 0 {
 			continue
 		}
 		if s.countInZone(target.Zone, source) < s.countInZone(source.Zone, source) || s.isMostLoadedInZone(source) {

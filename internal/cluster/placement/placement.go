@@ -48,8 +48,10 @@ type Node struct {
 	// IsDown is set on a node that is not Live, once it has been absent for longer than a process restart takes.
 	IsDown bool
 	// IsNew is set for a few seconds after a node's first registration.
-	IsNew    bool
-	Draining bool
+	IsNew bool
+	// IsRecovering is set for a while after a node's start or return. It is then a target only of repairs and new collections.
+	IsRecovering bool
+	Draining     bool
 }
 
 // Replica identifies the copy on Node of a collection's log group or shard with the given Index.

@@ -255,3 +255,13 @@ func TestNewLogGroupsAreNeverPlacedOnDrainingNodes(t *testing.T) {
 	state.LogNodes = append(state.LogNodes, Node{Name: "d", Liveness: Dead})
 	require.ElementsMatch(t, []string{"a", "b", "d"}, Plan(state, policy)[1].Groups[0].Nodes)
 }
+
+func TestRecoveringNodeIsATargetOfRepairsButNotOfRebalancing(t *testing.T) {
+	m := newModel(t, 3, 1, 64)
+	m.runUntilStable()
+	m.addNode(Node{Zone: "0", IsRecovering: true})
+	require.False(t, m.runRound())
+	m.LogNodes[0].Draining = true
+	m.runUntilStable()
+	require.Zero(t, CountAssignments(m.Placements)[m.LogNodes[0].Name])
+}

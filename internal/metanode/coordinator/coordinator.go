@@ -115,7 +115,7 @@ func (c *coordinator) updatePlacements(ctx context.Context, catalogState *metast
 	// A failure delays only the replacement of those nodes.
 	measureContext, cancel := context.WithTimeout(ctx, reconcileTimeout/2)
 	defer cancel()
-	if err := c.term.liveness.measureAbsentQueryNodes(measureContext, catalogState, time.Now(), c.runtime.Meta.ListManifests); err != nil && ctx.Err() == nil {
+	if err := c.term.liveness.measureAbsentQueryNodes(measureContext, catalogState, time.Now(), c.runtime.Meta.VisitManifests); err != nil && ctx.Err() == nil {
 		c.runtime.Logger.Warn("cannot choose a replacement delay", "error", err)
 	}
 	nodes := c.term.liveness.classifyNodes(catalogState, time.Now())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -51,9 +52,13 @@ func TestReplacementDelayOfAQueryNodeFollowsTheSizeOfItsSegments(t *testing.T) {
 	tracker, readCount := newLivenessTracker(time.Unix(0, 0), DefaultConfig().ReplacementDelay), 0
 	downSeconds, deadSeconds := map[string]int64{}, map[string]int64{}
 	for second := range int64(700) {
-		require.NoError(t, tracker.measureAbsentQueryNodes(t.Context(), state, time.Unix(second, 0), func(context.Context, uint64) (map[uint32]manifest.Manifest, error) {
+		require.NoError(t, tracker.measureAbsentQueryNodes(t.Context(), state, time.Unix(second, 0), func(_ context.Context, onManifest func(shard.ID, manifest.Manifest)) error {
 			readCount++
-			return manifests, nil
+			for index, current := range manifests {
+				onManifest(shard.ID{Collection: 1, Index: index}, current)
+				onManifest(shard.ID{Collection: 2, Index: index}, current) // This collection has no placement.
+			}
+			return nil
 		}))
 		for _, node := range tracker.classifyNodes(state, time.Unix(second, 0))[metapb.RoleQuery] {
 			if !node.IsDown {
@@ -160,5 +165,24 @@ func TestNodeIsNewOnlyAfterItsFirstRegistration(t *testing.T) {
 	}{{10, true, true}, {12, true, true}, {13, true, false}, {14, false, false}, {15, true, false}} {
 		state.LiveNodes["query"] = step.isLive
 		require.Equal(t, step.isNew, tracker.classifyNodes(state, time.Unix(step.unixTime, 0))[metapb.RoleQuery][0].IsNew, step.unixTime)
+	}
+}
+
+func TestRecoveryDelayFollowsEachAbsenceAndGrowsWithTheShards(t *testing.T) {
+	for shardCount, expectedDelay := range map[uint32]time.Duration{8: 40 * time.Millisecond, 8000: 40 * time.Second, 100_000: time.Minute} {
+		state := &metastore.CatalogState{
+			Nodes:       map[string]*metapb.Node{"flush-0": {Name: "flush-0", Role: metapb.RoleFlush}},
+			Collections: map[uint64]*metapb.Collection{1: {ShardCount: shardCount}},
+		}
+		tracker := newLivenessTracker(time.Unix(0, 0), time.Second)
+		isRecovering := func(now time.Time, isLive bool) bool {
+			state.LiveNodes = map[string]bool{"flush-0": isLive}
+			return tracker.classifyNodes(state, now)[metapb.RoleFlush][0].IsRecovering
+		}
+		for index, startTime := range []time.Time{time.Unix(0, 0), time.Unix(1000, 0)} {
+			require.True(t, isRecovering(startTime, index == 0))
+			require.True(t, isRecovering(startTime.Add(expectedDelay-1), true))
+			require.False(t, isRecovering(startTime.Add(expectedDelay), true))
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -24,6 +25,10 @@ const (
 	// thus proportional to the rebuild that it may save. maxRebuildDelay covers the reboot of a machine.
 	rebuildRate     = 200e6
 	maxRebuildDelay = 10 * time.Minute
+	// A returning node is no target of rebalancing for recoveryDelayPerShard times the cluster's shards. Every node processes each
+	// change of the placements, which would delay the elections and loads that calls wait for (journal/many-elections.md).
+	recoveryDelayPerShard = 5 * time.Millisecond
+	maxRecoveryDelay      = time.Minute
 )
 
 // livenessTracker turns the absence of a lease, or unreachable storage, into placement.Suspect and later placement.Dead.
@@ -35,6 +40,8 @@ type livenessTracker struct {
 	absences map[string]absence
 	// registrationTimes holds the time at which this tracker first saw each registered node.
 	registrationTimes map[string]time.Time
+	// returnTimes holds that time, or the last one at which the node was absent.
+	returnTimes map[string]time.Time
 }
 
 type absence struct {
@@ -57,7 +64,11 @@ func (t *livenessTracker) startGracePeriod(now time.Time) {
 // classifyNodes returns the registered nodes by role, ordered by name.
 func (t *livenessTracker) classifyNodes(state *metastore.CatalogState, now time.Time) map[string][]placement.Node {
 	nodes := map[string][]placement.Node{}
-	absences, registrationTimes := map[string]absence{}, map[string]time.Time{}
+	absences, registrationTimes, returnTimes := map[string]absence{}, map[string]time.Time{}, map[string]time.Time{}
+	var recoveryDelay time.Duration
+	for _, collection := range state.Collections {
+		recoveryDelay = min(recoveryDelay+time.Duration(collection.ShardCount)*recoveryDelayPerShard, maxRecoveryDelay)
+	}
 	// While no flush node reaches the store, a move would only discard write buffers.
 	usableFlushNodes := state.ListUsableFlushNodes()
 	for _, name := range slices.Sorted(maps.Keys(state.Nodes)) {
@@ -65,17 +76,19 @@ func (t *livenessTracker) classifyNodes(state *metastore.CatalogState, now time.
 		node := placement.Node{Name: name, Zone: record.Zone, Capacity: int(record.Capacity), Draining: state.Draining[name]}
 		registrationTimes[name] = cmp.Or(t.registrationTimes[name], now)
 		node.IsNew = now.Sub(registrationTimes[name]) < gracePeriod
+		returnTimes[name] = cmp.Or(t.returnTimes[name], now)
 		isUnusable := record.Role == metapb.RoleFlush && len(usableFlushNodes) > 0 && !slices.Contains(usableFlushNodes, name)
 		if isLive := state.LiveNodes[name]; !isLive || isUnusable {
-			absences[name] = t.extendAbsence(record, isLive, now)
+			absences[name], returnTimes[name] = t.extendAbsence(record, isLive, now), now
 			node.Liveness, node.IsDown = placement.Suspect, absences[name].isDown
 			if absences[name].isDead {
 				node.Liveness = placement.Dead
 			}
 		}
+		node.IsRecovering = now.Sub(returnTimes[name]) < recoveryDelay
 		nodes[record.Role] = append(nodes[record.Role], node)
 	}
-	t.absences, t.registrationTimes = absences, registrationTimes
+	t.absences, t.registrationTimes, t.returnTimes = absences, registrationTimes, returnTimes
 	return nodes
 }
 
@@ -98,12 +111,12 @@ func (t *livenessTracker) extendAbsence(record *metapb.Node, hasLease bool, now 
 	return current
 }
 
-// manifestLister is metastore.Store.ListManifests.
-type manifestLister func(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
+// manifestVisitor is metastore.Store.VisitManifests.
+type manifestVisitor func(context.Context, func(shard.ID, manifest.Manifest)) error
 
 // measureAbsentQueryNodes sets the rebuildDelay of each query node that has been absent for replacementDelay. It reads
 // the manifests once for an absence, and not at all for a restart. After an error the next call tries again.
-func (t *livenessTracker) measureAbsentQueryNodes(ctx context.Context, state *metastore.CatalogState, now time.Time, listManifests manifestLister) error {
+func (t *livenessTracker) measureAbsentQueryNodes(ctx context.Context, state *metastore.CatalogState, now time.Time, visitManifests manifestVisitor) error {
 	sizes := map[string]int64{}
 	for name, current := range t.absences {
 		if state.Nodes[name].GetRole() == metapb.RoleQuery && current.rebuildDelay == nil && now.Sub(current.startTime) >= t.replacementDelay {
@@ -113,18 +126,16 @@ func (t *livenessTracker) measureAbsentQueryNodes(ctx context.Context, state *me
 	if len(sizes) == 0 {
 		return nil
 	}
-	for collectionID, current := range state.Placements {
-		manifests, err := listManifests(ctx, collectionID)
-		if err != nil {
-			return fmt.Errorf("measure the segments of absent query nodes: %w", err)
-		}
-		for shardIndex, shard := range current.Shards {
-			for _, name := range shard.QueryNodes {
+	if err := visitManifests(ctx, func(id shard.ID, current manifest.Manifest) {
+		if shards := state.Placements[id.Collection].GetShards(); int(id.Index) < len(shards) {
+			for _, name := range shards[id.Index].QueryNodes {
 				if _, isAbsent := sizes[name]; isAbsent {
-					sizes[name] += compaction.SumSizes(manifests[uint32(shardIndex)].Segments)
+					sizes[name] += compaction.SumSizes(current.Segments)
 				}
 			}
 		}
+	}); err != nil {
+		return fmt.Errorf("measure the segments of absent query nodes: %w", err)
 	}
 	for name, size := range sizes {
 		current := t.absences[name]
