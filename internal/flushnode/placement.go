@@ -20,6 +20,7 @@ const sharedWriteStagger = 150 * time.Millisecond
 
 // followPlacement runs one worker for each shard that is assigned to this node, until ctx ends.
 func (n *flushNode) followPlacement(ctx context.Context) {
+	waitForElections(ctx, n.runtime.Catalog.GetState(), n.log.GetLeadership)
 	collections := map[uint64]*ownedCollection{}
 	droppedCount := 0
 	var retentions map[uint64]time.Duration
