@@ -32,6 +32,14 @@ import (
 // retryInterval is the delay before a reconnection, and before a retry that no announcement triggers.
 const retryInterval = 50 * time.Millisecond
 
+// A client with many subscriptions pauses after each visit of them. While thousands of groups elect a leader, the announcements
+// would otherwise keep it visiting without a break (journal/many-elections.md).
+const (
+	minPacedSubscriptionCount = 1000
+	pausePerSubscription      = 20 * time.Microsecond
+	maxSubscriptionPause      = 100 * time.Millisecond
+)
+
 var (
 	// ErrDropped means that the collection was dropped.
 	ErrDropped = errors.New("collection was dropped")
@@ -151,7 +159,9 @@ func (c *Client) followLeaders(ctx context.Context) {
 		}
 		c.dispatchWrites(writes)
 		c.updateSources(time.Now(), peers, state)
-		c.reconcileSubscriptions(state.Dropped)
+		if count := c.reconcileSubscriptions(state.Dropped); count >= minPacedSubscriptionCount {
+			_ = wait.Sleep(ctx, min(time.Duration(count)*pausePerSubscription, maxSubscriptionPause))
+		}
 		select {
 		case <-c.retryNeeded:
 		case <-state.Changed():

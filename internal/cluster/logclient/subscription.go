@@ -167,7 +167,7 @@ func (s *Subscription) detachLocked() {
 	delete(s.client.subscriptions.attached, s.previousID)
 }
 
-func (c *Client) reconcileSubscriptions(dropped map[uint64]bool) {
+func (c *Client) reconcileSubscriptions(dropped map[uint64]bool) (visitedCount int) {
 	c.subscriptions.mutex.Lock()
 	defer c.subscriptions.mutex.Unlock()
 	for s := range c.subscriptions.open {
@@ -177,6 +177,7 @@ func (c *Client) reconcileSubscriptions(dropped map[uint64]bool) {
 			s.reconcileLocked()
 		}
 	}
+	return len(c.subscriptions.open)
 }
 
 // fail closes the subscription and reports err, unless it is already closed.
