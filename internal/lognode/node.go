@@ -108,7 +108,7 @@ func (e environment) Connect(p *group.Peer) group.Link {
 	}
 	return peer.Connect(n.ctx, peer.Config{
 		Runtime: n.runtime, FailureTimeout: n.config.FailureTimeout, ProbesPerTimeout: n.config.probesPerTimeout,
-		GetSyncCounter: getSyncCounter, Counters: &n.syncCounters, ConfirmDisk: confirmDisk,
+		GetSyncCounter: getSyncCounter, Counters: &n.syncCounters, ConfirmDisk: confirmDisk, GetReplicaCount: n.host.Catalog.GetReplicaCount,
 	}, p)
 }
 

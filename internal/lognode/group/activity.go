@@ -18,6 +18,9 @@ const (
 	ticksPerIdleMaintenance = 4 * ticksPerIdleTick
 	// activeTicks is the time from the last event until a group is idle.
 	activeTicks = 20
+	// A worker with minThrottledGroupCount groups throttles those without writes or elections. A peer's outage activates
+	// all groups, and a write would otherwise wait behind a tick of all of them on each hop (journal/many-elections.md).
+	minThrottledGroupCount = 500
 	// peerChangeActiveDuration exceeds the longest election timeout, which backs up the failure detector.
 	peerChangeActiveDuration = (2*electionTicks + 2) * ticksPerSlowTick * TickInterval
 )
@@ -41,12 +44,32 @@ func (g *Group) updateActivity() bool {
 	if g.state.appliedIndex != state.appliedIndex {
 		state.applyTick = g.worker.tickCount
 	}
-	hasWork := g.leaderID == raft.None || g.isServing() && len(g.leader.proposals.batches) > 0 || g.role == raft.StateLeader && !g.isServing()
-	if state.isRequested.Swap(false) || hasWork || g.state.appliedIndex != state.appliedIndex || placement != state.placement {
+	if state.isRequested.Swap(false) || g.hasPendingWork() || g.state.appliedIndex != state.appliedIndex || placement != state.placement {
 		state.remainingTicks, state.appliedIndex, state.placement = activeTicks, g.state.appliedIndex, placement
 	}
 	state.remainingTicks = max(state.remainingTicks-1, 0)
 	return state.remainingTicks > 0
+}
+
+// hasPendingWork reports whether an election or a write is in progress.
+func (g *Group) hasPendingWork() bool {
+	return g.leaderID == raft.None || g.isServing() && len(g.leader.proposals.batches) > 0 || g.role == raft.StateLeader && !g.isServing()
+}
+
+func (w *Worker) hasManyGroups() bool { return len(w.orderedGroups) >= minThrottledGroupCount }
+
+// isThrottled reports whether the group is one of many, and no call is likely to wait for its timers. It then gets only slow
+// ticks, and keeps a leader whose node has resigned until it is written.
+func (g *Group) isThrottled() bool {
+	if !g.worker.hasManyGroups() {
+		return false
+	}
+	// Such a replica ignores the responses to its pre-votes.
+	if len(g.GetRequirement().GetAwaitedNodes()) > 0 {
+		return true
+	}
+	isTransferring := g.isServing() && g.leader.transfer.remainingTicks > 0
+	return !g.hasPendingWork() && !isTransferring && g.worker.tickCount-g.activity.applyTick >= activeTicks
 }
 
 // activateAllGroups follows a change of a peer's availability.

@@ -28,6 +28,7 @@ type Catalog struct {
 	// openingCount is the number of queued calls of Worker.startGroup.
 	openingCount atomic.Int64
 	openedCount  atomic.Uint64
+	replicaCount atomic.Int64
 }
 
 func (t *Catalog) init(host *Host, random *rand.Rand) {
@@ -113,6 +114,9 @@ func (t *Catalog) IsOpeningGroups() bool { return t.openingCount.Load() > 0 }
 
 // GetOpenedCount returns a number that increases after ListGroups has gained a replica.
 func (t *Catalog) GetOpenedCount() uint64 { return t.openedCount.Load() }
+
+// GetReplicaCount returns the number of open replicas.
+func (t *Catalog) GetReplicaCount() int { return int(t.replicaCount.Load()) }
 
 // ListCollectionIDs returns the placed collections and those with stored replicas. It must not run concurrently with Apply.
 func (t *Catalog) ListCollectionIDs() []uint64 {

@@ -112,7 +112,7 @@ func (e *election) needsHeartbeat() bool {
 // A slow link can lose the notice of a resignation, but not also the probes without raising the suspicion.
 func (e *election) replaceUnavailableLeader() {
 	g := e.group
-	if p := g.router.routes[g.leaderID]; g.leaderID == raft.None || g.leaderID == g.replicaID || p.IsAvailable() && !p.isResigned() {
+	if p := g.router.routes[g.leaderID]; g.leaderID == raft.None || g.leaderID == g.replicaID || p.IsAvailable() && (!p.isResigned() || g.isThrottled()) {
 		return
 	}
 	// A message of this round may already have started another replica's election.

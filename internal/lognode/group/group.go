@@ -124,6 +124,7 @@ func (g *Group) close(code logpb.Code) {
 	g.collection.groups[g.id.Index].Store(nil)
 	g.worker.removeGroup(g)
 	g.host.metrics.Replicas.Dec()
+	g.host.Catalog.replicaCount.Add(-1)
 }
 
 func (g *Group) isClosed() bool { return g.closeCode != logpb.Code_CODE_UNSPECIFIED }

@@ -125,7 +125,7 @@ func (l *leader) tick() error {
 		g.host.slowness.ReportSuccessor()
 		l.successorExpiry = g.worker.now.Add(leadership.SuccessorLifetime)
 	}
-	if g.worker.now.Before(l.successorExpiry) && g.host.IsResigned() {
+	if g.worker.now.Before(l.successorExpiry) && !g.isThrottled() && g.host.IsResigned() {
 		g.resign()
 		return nil
 	}

@@ -99,6 +99,7 @@ func (w *Worker) openGroup(c *Collection, storage *logstore.Group) error {
 	c.groups[g.id.Index].Store(g)
 	w.host.Catalog.openedCount.Add(1)
 	w.host.metrics.Replicas.Inc()
+	w.host.Catalog.replicaCount.Add(1)
 	g.election.scheduleFirstCampaign()
 	g.markDirty()
 	return nil

@@ -29,7 +29,7 @@ func (h *Host) detectSlowness() {
 	case leadership.Resigned:
 		h.config.Logger.Warn("this node is far slower than its peers; resigning", "commit_latency", load.MaxLatency, "led_group_count", h.LedGroupCount.Load())
 		h.postToGroups(func(g *Group) {
-			if g.isServing() && !g.collection.frozen.Load() && g.leader.hasSuccessor(g.leader.listMembers(0)) {
+			if g.isServing() && !g.collection.frozen.Load() && !g.isThrottled() && g.leader.hasSuccessor(g.leader.listMembers(0)) {
 				g.resign()
 			}
 		})

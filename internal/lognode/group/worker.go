@@ -118,19 +118,27 @@ func (w *Worker) removeGroup(g *Group) {
 
 func (w *Worker) tickGroups() {
 	w.tickCount++
-	slow := w.tickCount%ticksPerSlowTick == 0
+	needsSuccessors := w.host.isLeaderIneligible()
 	areAllActive, leaderlessCount := w.host.areAllGroupsActive(), 0
 	defer func() { w.leaderlessCount = leaderlessCount }()
-	for _, g := range w.orderedGroups {
-		isActive := g.updateActivity() || areAllActive
-		if g.collection.frozen.Load() || !isActive && w.tickCount%ticksPerIdleTick != 0 {
+	for index, g := range w.orderedGroups {
+		tickCount := w.tickCount
+		if w.hasManyGroups() {
+			// The offset spreads the slow and idle ticks over all rounds.
+			tickCount += uint64(index)
+		}
+		isActive, slow := g.updateActivity() || areAllActive, tickCount%ticksPerSlowTick == 0
+		if g.collection.frozen.Load() || !isActive && tickCount%ticksPerIdleTick != 0 {
 			continue
 		}
 		if g.leaderID == raft.None {
 			leaderlessCount++
 		}
+		if !slow && !needsSuccessors && g.isThrottled() {
+			continue
+		}
 		g.tick(slow)
-		if slow && !g.isClosed() && (isActive || w.tickCount%ticksPerIdleMaintenance == 0) {
+		if slow && !g.isClosed() && (isActive || tickCount%ticksPerIdleMaintenance == 0) {
 			g.runMaintenance()
 		}
 	}

@@ -33,6 +33,8 @@ type Config struct {
 	FailureTimeout time.Duration
 	// ProbesPerTimeout is the number of probe intervals in FailureTimeout.
 	ProbesPerTimeout int
+	// GetReplicaCount returns the number of this node's replicas, which scales FailureTimeout.
+	GetReplicaCount func() int
 	// GetSyncCounter returns the counter that accompanies each batch of messages.
 	GetSyncCounter func() *peerpb.SyncCounter
 	// Counters holds the revocations that precede the messages.

@@ -62,7 +62,7 @@ func (s *probeStream) scheduleProbes(ctx context.Context) error {
 	for backoff := &s.link.backoff; ; {
 		silentCount := int(s.silentIntervals.Add(1))
 		backoff.recordInterval(silentCount > probesPerTimeout)
-		if factor := backoff.getFactor(); silentCount > factor*probesPerTimeout {
+		if factor := max(backoff.getFactor(), getMinTimeoutFactor(s.link.config.GetReplicaCount())); silentCount > factor*probesPerTimeout {
 			backoff.recordTimeout(s.responseCount.Load())
 			return fmt.Errorf("no probe response within failure-timeout (%s)", time.Duration(factor)*timeout)
 		}

@@ -11,6 +11,17 @@ const (
 	backoffResetIntervalCount = 30
 )
 
+const (
+	replicasPerTimeoutFactor = 2000
+	maxReplicaTimeoutFactor  = 4
+)
+
+// getMinTimeoutFactor extends the failure timeout on a node with thousands of replicas. A false timeout there starts so many
+// elections that they delay the next probes, which time out in turn (journal/many-elections.md).
+func getMinTimeoutFactor(replicaCount int) int {
+	return min(max(replicaCount/replicasPerTimeoutFactor, 1), maxReplicaTimeoutFactor)
+}
+
 // timeoutBackoff scales the failure timeout of one link. The zero value leaves it unchanged.
 type timeoutBackoff struct {
 	unstableStreamCount int

@@ -1,0 +1,45 @@
+package group
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+)
+
+func TestThrottledFollowerReplacesAFailedLeaderButNotAResignedOne(t *testing.T) {
+	for _, test := range []struct {
+		groupCount                 int
+		isWritten, hasLeaderFailed bool
+		expectsCampaign            bool
+	}{
+		{groupCount: minThrottledGroupCount},
+		{groupCount: minThrottledGroupCount - 1, expectsCampaign: true},
+		{groupCount: minThrottledGroupCount, isWritten: true, expectsCampaign: true},
+		{groupCount: minThrottledGroupCount, hasLeaderFailed: true, expectsCampaign: true},
+	} {
+		g := newIdleGroup(t)
+		g.collection, g.leaderID = &Collection{}, 2
+		g.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(1))})
+		g.worker.orderedGroups, g.worker.tickCount = slices.Repeat([]*Group{g}, test.groupCount), activeTicks
+		if test.isWritten {
+			g.activity.applyTick = g.worker.tickCount
+		}
+		g.router.routes[2].leaderLoad.Store(&peerpb.LeaderLoad{DelaysReturn: true})
+		g.router.routes[2].available.Store(!test.hasLeaderFailed)
+		g.election.replaceUnavailableLeader()
+		require.Equal(t, test.expectsCampaign, g.raft.BasicStatus().RaftState == raft.StateCandidate, "%+v", test)
+	}
+}
+
+func TestLeaderlessReplicaIsThrottledOnlyWhileItAwaitsReports(t *testing.T) {
+	g := newIdleGroup(t)
+	g.worker.orderedGroups, g.worker.tickCount = slices.Repeat([]*Group{g}, minThrottledGroupCount), activeTicks
+	require.False(t, g.isThrottled())
+	g.SetRequirement(&peerpb.ReplicaRequirement{AwaitedNodes: []string{"other"}})
+	require.True(t, g.isThrottled())
+}
