@@ -35,13 +35,47 @@ Each row adds to the previous ones.
 | Bounded reads of manifests, 128 descriptions | Not run | 37 s |
 | That, and paced returns (below), while flush shards still moved | 5 s long: 9.2 s. 120 s long, beside a process that spins on one core: 11.7 s | 44 s |
 
-**Still missed: outages that restart log nodes.** A zone that was killed for 15 s was ready 19 s after its start, and calls failed for 15 s, one insert at 31 s. The cores stay nearly saturated for minutes, because the coordinator
+**Outages that restart log nodes missed the target** ([later changes](#restarts)). A zone that was killed for 15 s was ready 19 s after its start, and calls failed for 15 s, one insert at 31 s. The cores stay nearly saturated for minutes, because the coordinator
 returns 16 flush shards in each round, and every node's work for a round grows with all shards.
 
 | Rejected | Reason |
 |---|---|
 | At most 8 returns of a leadership for each tick | Built. The zone's log node voted after 40 s instead of 17 s, and calls failed for 36 s. That run began on a busier cluster, but showed no gain |
 | Electing the groups with waiting calls first | On paper. A client without a leader sends nothing, so it needs a new call. It is the next step for restarts |
+
+## Restarts
+
+**The target is still missed on three cores.** These runs have 15 nodes on loopback at normal priority, with their data in memory. Four inserts and four counts a second go to one busy collection or a random idle one.
+The hypervisor took 3% to 41% of the CPU time, and each run began with the placements that the previous one had left. Differences between single rows are therefore weak evidence.
+
+| Cause, from profiles and logs | Change |
+|---|---|
+| A starting node made one transaction for each shard's manifest or fence, and its check of the cluster cost more than the key | A. Waiting reads share a transaction. Query nodes were ready in 16 to 18 s instead of 53 to 58 s |
+| Shards and leaderships moved back during the recovery, 16 in each round | B. A returning node is no target of rebalancing for 5 ms for each shard, up to a minute |
+| The coordinator read each collection's manifests to size an absent query node, timed out, and began again | B. It makes one read |
+| While a peer is down, all 8,000 groups got a tick every 100 ms. Counts worked, but each hop of an insert waited behind the ticks | C. From 500 groups on a worker, those without writes or elections get only slow ticks, spread over the rounds |
+| Verification took 20 s, beside useless pre-votes and fences that took 40% of the cores | D. Unverified replicas get slow ticks too. A starting flush node waits for 90% of the leaders, for up to 30 s |
+| One slow second made a node resign from 3,739 groups, which stopped all calls for over 10 s | E. An idle group among many keeps its resigned leader until it is written |
+| Visits of all subscriptions took 44% of a query node's profile and 68% of a flush node's | E. A pause follows each visit: 24% and 48% |
+| Each false probe timeout started elections that caused the next one | F. The timeout doubles at 4,000 replicas, and is fourfold from 8,000 |
+
+Each row adds to the previous ones. The times are the start of the last failed insert and count.
+
+| Build | Kill of all nodes | Zone killed for 15 s, after its start |
+|---|---|---|
+| Before, run 1 | Over 55 s, 43 s | 38 s, 25 s |
+| Before, run 2 | Over 75 s, 47 s | 42 s, 29 s |
+| A and B | 56 s, 48 s | Not run |
+| C | Over 55 s, 54 s | Below 10 s, no failed count; then a resignation at 27 s |
+| D | About 40 s for both; then a resignation at 48 s | Not run |
+| E | Over 70 s for both, with 35 peer failures | Stopped after 20 s of failures |
+| F | 59 s, 58 s, with no peer failure. Most counts worked from 25 s | About 21 s for both. From 40 s on, rebalancing made 23% of the inserts fail |
+
+A wrong guess was that the flush shards' return is the main cause: B alone moves its cost to a later time, when it still saturates the cores. Fewer and larger rounds were not tried.
+After a kill of all nodes, 8,000 fences keep the meta and flush nodes busy for most of a minute, so batched fences are the next step.
+
+**Costs.** With 8,000 replicas on a node, a pause or partition is detected after 1.6 s instead of 400 ms; a kill still at once. The first write to an idle group of a resigned node waits for an election.
+A node with thousands of subscriptions follows a new leader up to 100 ms later.
 
 ## Idle cost
 
