@@ -55,7 +55,7 @@ The hypervisor took 3% to 41% of the CPU time, and each run began with the place
 | The coordinator read each collection's manifests to size an absent query node, timed out, and began again | B. It makes one read |
 | While a peer is down, all 8,000 groups got a tick every 100 ms. Counts worked, but each hop of an insert waited behind the ticks | C. From 500 groups on a worker, those without writes or elections get only slow ticks, spread over the rounds |
 | Verification took 20 s, beside useless pre-votes and fences that took 40% of the cores | D. Unverified replicas get slow ticks too. A starting flush node waits for 90% of the leaders, for up to 30 s |
-| One slow second made a node resign from 3,739 groups, which stopped all calls for over 10 s | E. An idle group among many keeps its resigned leader until it is written |
+| A commit latency of 350 ms made a node resign from 3,739 groups, and most calls failed for over 10 s | E. An idle group among many keeps its resigned leader until it is written |
 | Visits of all subscriptions took 44% of a query node's profile and 68% of a flush node's | E. A pause follows each visit: 24% and 48% |
 | Each false probe timeout started elections that caused the next one | F. The timeout doubles at 4,000 replicas, and is fourfold from 8,000 |
 
