@@ -233,6 +233,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [separate-machine-faults](separate-machine-faults.md) | Power loss and partitions on VMs | Current |
 | [slow-machine-runs](slow-machine-runs.md) | The whole load with one slow machine | Current |
 | [full-size-plan](full-size-plan.md) | The questions for a run with 2 billion rows, and what its rehearsal found | Open |
+| [node-slice](node-slice.md) | The cost of a call on one query node under the codebook of 2 billion rows | Open |
 | [fifth-scale-runs](fifth-scale-runs.md) | The index at 360 million rows | Current |
 | [index-peers](index-peers.md) | The index against Faiss and ScaNN | Current |
 | [system-peers](system-peers.md) | The whole system against Qdrant | Current |
