@@ -56,7 +56,7 @@ The vectors were generated, with one query replica. Each figure is from one run.
 While they wrote index files in the first rehearsal, they sealed only 42,000 rows/s each.
 
 **The slowest machine sets the search rate.** In the first rehearsal one query machine lost 42% of its CPU time to its host, while the others were at most half busy. In the second, one lost 43%.
-A call here scans about three times the entries that it should at the full size, where the codebook has five times the lists and a node holds 1/86 of the hits; `veclog bench slice --query-nodes 86` measures that.
+The first guess was that a call would scan a third of these entries at the full size, where the codebook has five times the lists. It was wrong: [a slice](node-slice.md) with that share scanned 138,000.
 Among 86 machines there will be such a slow one, so a call must take at most about 1.3 ms (7 cores x 57% / 3,000). `usage` now prints the stolen time.
 
 | Fault | Cause | Fix |

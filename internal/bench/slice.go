@@ -122,6 +122,12 @@ func (r *sliceRun) selectNode(ctx context.Context) error {
 		return err
 	}
 	r.report.Slice.ShardCount, r.report.Slice.EmptyAnonymousBytes = len(r.shards), readProcessStatus(r.node.PID).RssAnon
+	// The coordinator would move the busy node's shards to the empty ones.
+	for _, meta := range r.cluster.local.Nodes(metapb.RoleMeta) {
+		if err := faults.SetRules(ctx, meta.AdminAddress, faults.Rule{Point: "coordinator.choose_query_weights", Action: faults.Fail}); err != nil {
+			return err
+		}
+	}
 	// The topic's lists are four times as large as the mean of all, which the node would take for drift.
 	return faults.SetRules(ctx, r.node.AdminAddress, faults.Rule{Point: "index.before_drift_check", Action: faults.Hang})
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
+// FaultChooseQueryWeights is the fault injection point before a change of the query nodes' weights, which a failure prevents.
+const FaultChooseQueryWeights = "coordinator.choose_query_weights"
+
 // queryPoll holds the responses of the query nodes that have answered.
 type queryPoll map[string]*querypb.GetLoadResponse
 
@@ -31,6 +34,9 @@ func (c *coordinator) measureQueryCapacities(ctx context.Context, state *metasto
 			return querypb.NewQueryClient(connection).GetLoad(ctx, &querypb.GetLoadRequest{})
 		})
 	}, func(polls []queryPoll) map[string]int {
+		if c.runtime.Faults.Inject(ctx, FaultChooseQueryWeights, "") != nil {
+			return nil
+		}
 		utilizations, busiestCollectionID := computeUtilizations(polls, nodes)
 		return placement.ChooseQueryWeights(nodes, state.Placements[busiestCollectionID], utilizations)
 	})
