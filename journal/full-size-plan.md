@@ -65,6 +65,8 @@ Among 86 machines there will be such a slow one, so a call must take at most abo
 | All three query nodes filled their disks, and stayed failed | They started before the first training had ended, so they added the exact search's codes. Only a loaded shard could drop those | An unfinished first load drops them too, which only a unit test covers. In the rehearsal the nodes were restarted. The step `wait-for-training` avoids the case |
 | `verify` reported a missed planted neighbor as a violation | It required of the index what only exact searches promise | It checks exact searches, and reports the index's recall |
 
+A review on small real disks found two faults in the refusal, both fixed. Its margin kept a tiny shard without a live replica off a nearly full node, and a repair waited for a full member of its mirror group although another node had space.
+
 For the move, the coordinator could instead have tracked each node's free space and each shard's size. That needs every manifest, and would still race with merges, so the target decides.
 
 A search for a planted query takes 0.5 s, and up to 2.9 s, because such a random vector is far from all other rows. A run of over an hour may also retrain, since a flush node's codebook [ignores the nodes' size](index-second-entry.md).

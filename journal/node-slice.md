@@ -5,7 +5,7 @@
 Two billion rows of 768 dimensions on 12 mirror pairs give a query node 167 million rows. If its mirror fails, it receives all 3,000 calls/s. The targets are 3 ms of CPU time a call on 16 cores,
 with a quarter of the node's files cached, and 64 GiB of memory for serving and retraining. Above 4.3 ms a call, 12 pairs are too few.
 
-**Neither target has been shown.** The slice of one of 12 nodes has not completed in three attempts. A slice of one of 86 nodes, with a seventh of those rows and all files cached, took 3.70 ms a call.
+**Neither target has been shown.** The slice of one of 12 nodes has not completed in four attempts. A slice of one of 86 nodes, with a seventh of those rows and all files cached, took 3.70 ms a call.
 
 ## Method
 
@@ -29,13 +29,14 @@ The second command gives the node its share in the [planned full-size run](full-
 | The empty nodes and the other roles share the 16 cores | Latency includes waiting for a core |
 | Each figure is from one run | The variation is unknown |
 
-## One of 12 nodes: three failed attempts
+## One of 12 nodes: four failed attempts
 
 | Attempt | Failure | Change |
 |---|---|---|
 | 1 | It filled the 78 GB disk | 2c66e0f1 limits the log's backlog and the rewriting of segments |
 | 2 | The index did not become ready, probably because the default memory limit divides the machine among the empty nodes too | 2e48ef1b sets `--memory-limit=58GiB` |
-| 3, at 68fd0737 | A call failed with `the node covered 21 of 22 shards` | None yet |
+| 3, at 68fd0737 | A call failed with `the node covered 21 of 22 shards` | 34666f73 keeps the coordinator from changing the weights |
+| 4, at 34666f73 | It filled the disk again, after 303 s, on another host | None yet. The load does not wait for garbage collection, as that of `production` does in `waitForDiskSpace` |
 
 The third attempt passed both earlier failures. It ended before its first measurement, so it gave no CPU time, memory, recall or profile.
 
@@ -53,8 +54,6 @@ The third attempt passed both earlier failures. It ended before its first measur
 
 The move would be correct for a real cluster, whose gateways follow it. The alternative is that one shard was stale for the call's whole wait of 1 s. The error cannot distinguish the two, since a node reports
 `omission_cause` only if it omits every shard. In the run with 86 nodes, planning and measuring together took under 45 s, and no call failed.
-
-The benchmark needs a fixed placement before the next attempt, for example through a fault point in the coordinator's `measureQueryCapacities`.
 
 ## One of 86 nodes
 
