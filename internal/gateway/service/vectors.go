@@ -3,7 +3,6 @@ package service
 import (
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
@@ -20,12 +19,10 @@ type vectorConverter struct {
 	request    *veclogv1.InsertRequest
 	space      vector.Space
 	packedType vectortype.Type
-	// converted holds the latest rows that needed a conversion.
+	// values is the current row, unless that is float32. converted holds the latest rows that needed a conversion.
+	values    []float32
 	converted []byte
 }
-
-// decodedVectorPool spares a request of one 16-bit row an allocation of twice its size.
-var decodedVectorPool = sync.Pool{New: func() any { return new([]float32) }}
 
 func newVectorConverter(request *veclogv1.InsertRequest, space vector.Space) (vectorConverter, error) {
 	packedType, err := vectortype.Parse(request.PackedVectorType)
@@ -45,9 +42,7 @@ func (c *vectorConverter) convertRow(index int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	buffer := decodedVectorPool.Get().(*[]float32)
-	defer decodedVectorPool.Put(buffer)
-	values := dataType.Decode(data, buffer)
+	values := dataType.Decode(data, &c.values)
 	if err := c.space.Validate(values); err != nil || !needsConversion(dataType, c.space) {
 		return data, err
 	}
