@@ -105,7 +105,7 @@ smaller batches, which [hides part of its gain](log-message-costs.md#measuring-o
 | One UTF-8 check for all short strings of a list | `BenchmarkDecodeInsert`: 6.1, 7.1 and 9.1 µs for 11.6, 9.5 and 10.6 |
 | A directory store writes 512 KiB at a time instead of 64 | CPU time for an object of 4 MiB: 5.4, 5.6 and 5.9 ms for 8.0, 4.0 and 5.9, which is within the noise |
 | In addition, three system calls read the scheduler's statistics for a writeback step | 4.2, 4.4 and 4.2 ms |
-| Pooled buffers for a request's 16-bit row, and for an index file's pending rows | Not measured alone. The first was 0.5 µs a row in the profile |
+| Pooled buffers for a request's 16-bit row, and for an index file's pending rows | Not measured alone. The first was 0.5 µs a row in the profile, and was removed again: the race detector drops pooled values, which failed the test of an insert's allocations |
 | [Index files of seals wait for no download](index-files.md#write-buffers-that-overflowed) | None at this rate |
 
 **Unused features.** In the profiles of both workloads, the functions of row versions, write fences, the change feed and the text index take under 0.5 µs a row together. The largest is the linearizable read of the tombstone retention
