@@ -19,6 +19,15 @@ const (
 	diskSpaceTimeout = 5 * time.Minute
 )
 
+// estimateStoredBytes returns the size of rowCount rows in the object store.
+func (c *Config) estimateStoredBytes(rowCount uint64) uint64 {
+	rowOverheadBytes := 150 // The key, four attributes and an index entry.
+	if c.getModelConfig().HasTerms {
+		rowOverheadBytes += 500
+	}
+	return rowCount * uint64(c.VectorType.GetSize(c.Dimension)+rowOverheadBytes)
+}
+
 // waitForDiskSpace waits while the disk of a temporary cluster is nearly full and much of its use is transient.
 // A fast preload leaves three logs and the inputs of compactions beside the rowBytes that it has written.
 func (c *cluster) waitForDiskSpace(ctx context.Context, rowBytes uint64) error {

@@ -142,6 +142,9 @@ func (r *sliceRun) insertSlice(ctx context.Context) error {
 		if len(keys) == 0 {
 			return nil
 		}
+		if err := r.cluster.waitForDiskSpace(ctx, config.estimateStoredBytes(first*uint64(len(r.shards))/uint64(config.ShardCount))); err != nil {
+			return err
+		}
 		return errors.Join(r.insertRows(ctx, keys), r.cluster.checkHealth())
 	})
 	if err != nil {

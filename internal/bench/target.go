@@ -150,16 +150,12 @@ func (t *target) lacksQueryNodes(ctx context.Context) bool {
 
 func (t *target) preloadRows(ctx context.Context, config Config) error {
 	const componentsPerRequest, concurrency = 1 << 18, 8
-	rowOverheadBytes := 150 // The key, four attributes and an index entry.
-	if config.getModelConfig().HasTerms {
-		rowOverheadBytes += 500
-	}
 	if config.PreloadRowCount == 0 {
 		return nil
 	}
 	batchSize := min(client.MaxRowCount, componentsPerRequest/config.Dimension)
 	err := sendBatches(ctx, t.progress, 0, config.PreloadRowCount, batchSize, concurrency, func(ctx context.Context, first, end uint64) error {
-		if err := t.cluster.waitForDiskSpace(ctx, first*uint64(config.VectorType.GetSize(config.Dimension)+rowOverheadBytes)); err != nil {
+		if err := t.cluster.waitForDiskSpace(ctx, config.estimateStoredBytes(first)); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(ctx, setupTimeout)
