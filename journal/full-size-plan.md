@@ -70,3 +70,24 @@ A review on small real disks found two faults in the refusal, both fixed. Its ma
 For the move, the coordinator could instead have tracked each node's free space and each shard's size. That needs every manifest, and would still race with merges, so the target decides.
 
 A search for a planted query takes 0.5 s, and up to 2.9 s, because such a random vector is far from all other rows. A run of over an hour may also retrain, since a flush node's codebook [ignores the nodes' size](index-second-entry.md).
+
+## The plan at the measured cost of a call
+
+All figures here are calculated. A search of `plans/full` has 86 calls of [3.7 ms](node-slice.md#one-of-86-nodes), so 3,000 searches/s take 955 cores. With one replica, the machine that loses 43% of its time sets the rate,
+so the query machines need 1,675 cores, or 210 machines of 8. That assumes that a call's cost falls with its rows, although ordering lists and the call itself do not.
+
+| Query replicas | Cores with the other roles' 370 | Core-hours: 45 minutes of loading, and 24 with query machines | Within 2,048 cores and 1,000 core-hours |
+|---|---|---|---|
+| 1, as planned on 602 cores | 972 | 670 | Yes, but it serves about 1,100 searches/s |
+| 1, sized for the load | 2,045 | 1,095, and 40 for another rehearsal | **No** |
+| 2, where a pair absorbs one slow member, but not its failure | 1,746 | 975, and 40 | **No** |
+
+The 768-dimension run therefore starts only if a call becomes cheaper, the slice of one of 12 nodes takes at most 4.3 ms, and a rehearsal serves the whole load.
+
+## The fallback: 2 billion rows of 64 dimensions
+
+`plans/full-64` has 32 mirror pairs with 62.5 million rows each, in float16. Questions 1 to 5 remain, since they depend on the number of rows, lists and machines more than on the dimension. Two replicas add one:
+
+6. **Does a query machine's failure at the peak cost any search?** Its mirror then receives all 3,000 calls/s.
+
+`plans/rehearsal-64` asks first what a full shard takes on disk and in memory, how many rows/s a flush machine seals, and whether three pairs serve the whole load. The run starts only if they do.
