@@ -35,9 +35,11 @@ type Config struct {
 	RetentionTime     time.Duration
 	CacheSize         node.ByteSize
 	FileSize          node.ByteSize
-	BufferedWrites    bool
-	CommitInterval    time.Duration
-	TrustsDisk        node.DiskTrust
+	// BufferedWrites and CommitInterval are off by default. The fields of wal.Config with the same names say what each
+	// gains and when to turn it on, and journal/wal-write-path.md has the measurements.
+	BufferedWrites bool
+	CommitInterval time.Duration
+	TrustsDisk     node.DiskTrust
 	// FileSystem holds the WAL. Nil selects the operating system's.
 	FileSystem wal.FileSystem
 

@@ -35,14 +35,19 @@ type Config struct {
 	AdvertiseAddress string
 	AdminAddress     string
 	Zone             string
-	RequiresZone     bool
-	MetaEndpoints    []string
+	// RequiresZone makes an empty Zone an error, so that a missing label cannot put all replicas of a shard into one zone
+	// unnoticed. It is off because a cluster within one failure domain has no zones. Turn it on if Zone comes from
+	// the environment, as in deploy/kubernetes. journal/placement.md describes the spread over zones.
+	RequiresZone  bool
+	MetaEndpoints []string
 	// AddressGeneration keeps a copy of a cluster from dialing the original, whose cluster ID and node names it shares.
 	AddressGeneration uint32
 	// Capacity is the node's weight in placement. Zero means 1.
 	Capacity uint16
 	// MemoryLimit bounds the process's anonymous memory. Open replaces zero with the default.
-	MemoryLimit    ByteSize
+	MemoryLimit ByteSize
+	// FaultInjection lets a test delay or fail the node's I/O through its admin address. It is off because any caller with access
+	// to that address could then stop the node's work. Turn it on only in test clusters. See journal/multi-process-tests.md.
 	FaultInjection bool
 	SecurityConfig security.Config
 }

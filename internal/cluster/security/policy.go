@@ -28,7 +28,9 @@ const reloadInterval = time.Second
 // Config holds the security flags of a node.
 type Config struct {
 	Directory string
-	Insecure  bool
+	// Insecure lets a cluster span machines without certificates or API keys. It is off because anyone who reaches a node can then
+	// read and change all data. Turn it on only in an isolated network, such as that of a benchmark. See journal/security.md.
+	Insecure bool
 }
 
 // RegisterFlags binds every field to a flag.

@@ -39,6 +39,8 @@ func selectCredentials(parameter string, transport http.RoundTripper, logger *sl
 		}
 		provider.source, provider.sourceName = &credentials.FileAWSCredentials{Profile: profile}, fmt.Sprintf("profile %q", profile)
 	case "iam":
+		// A role needs no stored keys. It is off by default, so that no process contacts a metadata service unless the URL asks
+		// for that. Turn it on for a machine or pod that has a role. See journal/s3-credentials.md.
 		isInstanceRole := cmp.Or(os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE"),
 			os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"), os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI")) == ""
 		if isInstanceRole && strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
