@@ -258,6 +258,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [code-review](code-review.md) | Six reviews against the invariants | Current |
 | [index-review](index-review.md) | A review of the index | Current |
 | [caveats](caveats.md) | The manual's warnings, read as bugs | Current |
+| [manual-reading-test](manual-reading-test.md) | A newcomer's reading of the manual, and the promises that became weaker | Current |
 | [untried-leads](untried-leads.md) | Suspects that nobody has reproduced | Current |
 | [gateway-split](gateway-split.md) | Dividing the gateway's largest type | Current |
 | [layout](layout.md) | Grouping packages by role | Current |

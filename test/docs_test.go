@@ -81,6 +81,7 @@ func TestDocumentedExamples(t *testing.T) {
 		"tutorial":    {readCodeBlocks(t, "docs/tutorial.md", "sh"), `(?s)Imported 3 rows.*ATTRIBUTES\nbeach .*ATTRIBUTES\nharbor .*untrained.*ready.*SCORE.*\nharbor .*"commercial" +2.*"hits": ?\[\{"key": ?"forest"`},
 		"integrating": {readCodeBlocks(t, "docs/integrating.md", "sh"), `"skipped_keys": ?\["absent"\](.|\n)*"skipped_keys": ?\["a"\](.|\n)*"row_count": ?"2"(.|\n)*"deleted_count": ?"1"`},
 		"changes":     {readCodeBlocks(t, "docs/changes.md", "sh"), `"skipped_keys": ?\["a"\]`},
+		"text_search": {readCodeBlocks(t, "docs/text-search.md", "sh"), `(?s)"hits":\[\{"key":"a".*"row_count":"2".*"hits":\[\{"key":"a".*"hits":\[\{"key":"b".*"value":"street","row_count":"2".*"rows":\[\{"key":"b"`},
 		"backups":     {readCodeBlocks(t, "docs/backups.md", "sh"), `(?s)colors-old +21\d .*is complete and verified.*colors-copy +21\d `},
 		"cli":         {readCodeBlocks(t, "docs/cli.md", "sh"), `Exported 3 rows(.|\n)*Imported 3 rows`},
 	} {
