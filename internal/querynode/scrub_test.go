@@ -189,3 +189,45 @@ func TestFilterOmitsNoRowWithCorruptAttributes(t *testing.T) {
 		}
 	}
 }
+
+func TestFilteredScanTestsNoCorruptPosition(t *testing.T) {
+	// With this many matches, an exact search scans the rows and tests their positions in the term index.
+	const rowCount = 1000
+	f := newFixture(t)
+	f.config.ScrubInterval = time.Hour
+	f.startNode()
+	encoded, err := attributes.EncodeMap(map[string]any{"licence": "editorial"})
+	require.NoError(t, err)
+	for index := range rowCount {
+		f.appendRow(record.Row{Key: []byte(makeKey(0, index)), Vector: vector.AsBytes(makeVector(float32(index))), Attributes: encoded})
+	}
+	// Only a segment with dropped positions reads the column of positions.
+	f.insertRow(makeKey(0, 5), -100)
+	f.sealShard(0)
+	f.waitForHandoff(0)
+	f.compactShard(0)
+	f.waitForHandoff(0)
+	runSearch := func() (*querypb.SearchResponse, error) {
+		return f.node.Search(t.Context(), &querypb.SearchRequest{Selection: f.selectHeads(testTimeout), Vector: makeVector(1), TopK: 1, Filter: `attributes.licence == "editorial"`})
+	}
+	_, err = runSearch()
+	require.NoError(t, err)
+	licence := termquery.SelectTerms("licence", termquery.NewTermSet(termquery.EncodeString("editorial")))
+	require.NoError(t, f.node.getAssignment()[f.schema.Id].indexes.terms.WaitForBuild(t.Context(), licence))
+
+	positions := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, 2), 3), 4)
+	positions = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(positions, 5), 7)
+	for _, path := range f.listCacheFiles() {
+		// In a row ID, the seventh byte of a position is the shard index.
+		if data, _ := os.ReadFile(path); bytes.Contains(data, positions) {
+			overwriteFile(t, path, int64(bytes.Index(data, positions)+6), []byte{0x20})
+		}
+	}
+	f.waitForIncrease(f.node.metrics.rebuilds, 1, func() {
+		_, err := runSearch()
+		require.ErrorContains(t, err, replica.ErrCorrupt.Error())
+	})
+	response, err := runSearch()
+	require.NoError(t, err)
+	require.Equal(t, makeKey(0, 1), string(response.Hits[0].Key))
+}

@@ -196,10 +196,9 @@ func (l *termLookup) attachToScan(query *vector.Query, input *scanInput) {
 		var positions [vector.PanelRowCount]uint64
 		var tested [vector.PanelRowCount]termindex.RowID
 		for panel, remaining := range masks {
-			if remaining == 0 {
+			if remaining == 0 || rows.ReadPanelPositions(firstRow+panel*vector.PanelRowCount, &positions) != nil {
 				continue
 			}
-			rows.ReadPanelPositions(firstRow+panel*vector.PanelRowCount, &positions)
 			count := 0
 			for ; remaining != 0; remaining, count = remaining&(remaining-1), count+1 {
 				tested[count] = termindex.NewRowID(shardIndex, positions[bits.TrailingZeros32(remaining)])

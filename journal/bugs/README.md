@@ -358,3 +358,4 @@ The [journal](../README.md) has the design decisions.
 | [retired-gateway-stale-read](retired-gateway-stale-read.md) | A retired gateway read the collection that a restore or a recovery had replaced | Fixed |
 | [term-file-changed-after-verification](term-file-changed-after-verification.md) | A merge of term files stored bytes that had changed after their verification | Fixed |
 | [rows-changed-during-a-wait](rows-changed-during-a-wait.md) | Full passes, scans and exports used rows that they had verified before a wait | Fixed |
+| [corrupt-position-in-filtered-scan](corrupt-position-in-filtered-scan.md) | A corrupt position ended a query node during a filtered scan | Fixed |

@@ -96,14 +96,16 @@ func readPanelPositions(fields rowFields, firstRow, endRow int, positions *[vect
 	return foldChecksum(hash)
 }
 
-// ReadPanelPositions sets the positions of the rows of the panel at firstRow. View.GetCorruption returns the error if they have changed.
-func (s *SourceRows) ReadPanelPositions(firstRow int, positions *[vector.PanelRowCount]uint64) {
+// ReadPanelPositions sets the positions of the rows of the panel at firstRow. After ErrCorrupt, which View.GetCorruption
+// also returns, they can have any value.
+func (s *SourceRows) ReadPanelPositions(firstRow int, positions *[vector.PanelRowCount]uint64) error {
 	checksums := s.part.checksums
 	if checksums == nil {
 		readPanelPositions(s.part.fields, firstRow, s.endRow, positions)
 	} else if actual, expected := readPanelPositions(s.part.fields, firstRow, checksums.rowCount, positions), checksums.positionValues[firstRow/vector.PanelRowCount]; actual != expected {
-		_ = s.part.reportMismatch(firstRow, actual, expected, s.view.reportCorruption)
+		return s.part.reportMismatch(firstRow, actual, expected, s.view.reportCorruption)
 	}
+	return nil
 }
 
 // RowVerifier checks rows. The zero value is ready for use.
