@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,4 +127,48 @@ func TestPackedRecordsKeepEveryBitOfAFloat32(t *testing.T) {
 	collection.Flush()
 	cluster.RestartNodes("query")
 	checkRows()
+}
+
+// Every type stores these vectors exactly.
+func TestEachKindOfReadHasTheSameResultForEveryVectorType(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
+	rows := make([]client.Row, 40)
+	for index := range rows {
+		rows[index] = client.Row{Key: fmt.Sprint(index), Vector: []float32{127, float32(index), 1}, Attributes: map[string]any{"title": fmt.Sprint("red w", index%3), "price": index % 7}}
+	}
+	vector := rows[9].Vector
+	queries := []client.Query{
+		{Text: "w1"}, {Text: "w1", IncludeVector: true}, {Text: "w1", Vector: vector, IncludeVector: true}, {Text: "w1", Key: "9"}, {Key: "9"},
+		{Text: "red", GroupBy: "price", TopK: 3}, {Text: "w1", RankBy: "text_score + attributes.price"},
+		{Text: "w1", Vector: vector, RankBy: "text_score - distance"}, {Vector: vector, RankBy: "attributes.price - distance"},
+	}
+	var expected []any
+	for _, vectorType := range []client.VectorType{client.Float32, client.Float16, client.BFloat16, client.Int8} {
+		name := string(vectorType)
+		collection := cluster.CreateCollection(client.Collection{Name: name, Dimension: 3, Metric: client.L2, ShardCount: 4, VectorType: vectorType, TombstoneRetention: time.Hour})
+		insertRows(t, cluster.Client, name, rows[:20]...)
+		collection.Flush()
+		insertRows(t, cluster.Client, name, rows[20:]...)
+		createTextIndex(t, cluster.Client, name, client.TextIndexOptions{Attributes: []string{"title"}})
+		var actual []any
+		for _, query := range queries {
+			hits := searchHits(t, cluster.Client, name, query)
+			require.NotEmpty(t, hits, query)
+			actual = append(actual, hits)
+		}
+		page, err := cluster.Client.Scan(t.Context(), name, client.ScanQuery{OrderBy: "price", IncludeVector: true})
+		require.NoError(t, err)
+		changes, err := cluster.Client.Changes(t.Context(), name, client.ChangesQuery{})
+		require.NoError(t, err)
+		vectorsByKey := map[string][]float32{}
+		for _, change := range changes.Changes {
+			vectorsByKey[change.Key] = change.Vector
+		}
+		require.Len(t, vectorsByKey, len(rows))
+		if actual = append(actual, page.Rows, vectorsByKey); expected == nil {
+			expected = actual
+		}
+		require.Equal(t, expected, actual, name)
+	}
 }

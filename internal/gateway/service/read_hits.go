@@ -142,8 +142,8 @@ func (r *reader) findBestHits(ctx context.Context, route *fanout.ReadRoute, quer
 		query: query, topK: topK, shardCount: len(read.Shards), hasIndex: r.hasIndex(route),
 		asksForAllHits: isGrouped || query.Reranking.GetRanksAllMatches(), reranking: query.Reranking,
 	}
-	// A node would round the vector to the stored type anyway, so the smaller encoding changes no result.
-	if r.Catalog.GetState().FeatureVersion >= feature.Version5 {
+	// A node would round the vector to the stored type anyway, so the smaller encoding changes no result. A search by text may have none.
+	if len(query.Vector) > 0 && r.Catalog.GetState().FeatureVersion >= feature.Version5 {
 		hits.packedVector = route.Space.Type.AppendEncoded(nil, query.Vector)
 	}
 	read.Send, read.StartInStream, read.Refine, read.IsBackground = hits.sendCall, hits.startCallInStream, hits.mergeResponses, query.IsBackground
