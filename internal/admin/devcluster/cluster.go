@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/ports"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 )
@@ -39,7 +39,7 @@ type Cluster struct {
 
 	mutex  sync.Mutex
 	layout *layout
-	ports  portAllocator
+	ports  *ports.Allocator
 	nodes  []*supervisedNode
 	// ready is set when Start succeeds. Until then an exit fails Start, and cluster.json is absent.
 	ready bool
@@ -61,7 +61,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	}
 	c := &Cluster{
 		config: config, security: policy, lock: lock, stopping: make(chan struct{}),
-		ports: portAllocator{dataDirectory: config.DataDirectory, locks: map[int]net.Listener{}},
+		ports: ports.NewAllocator(config.getPath(layoutFileName)),
 	}
 	if policy.IsEnabled() {
 		reloadContext, stopReloading := context.WithCancel(context.Background())
@@ -133,7 +133,7 @@ func (c *Cluster) startAllNodes(ctx context.Context) (err error) {
 
 // extendLayout adds a node of role to c.layout. The caller holds c.mutex.
 func (c *Cluster) extendLayout(role string) (nodeLayout, error) {
-	added, err := c.ports.allocateNode(role, len(c.layout.listNodes(role)), c.layout.listPorts())
+	added, err := c.allocateNode(role, len(c.layout.listNodes(role)), c.layout.listPorts())
 	if err == nil {
 		c.layout.Nodes = append(c.layout.Nodes, added)
 	}
@@ -191,7 +191,7 @@ func (c *Cluster) Stop() {
 		}
 		c.supervisors.Wait()
 		os.Remove(c.config.getPath(clusterFileName))
-		c.ports.releaseBlocks()
+		c.ports.ReleaseBlocks()
 		c.lock.Close()
 	})
 }

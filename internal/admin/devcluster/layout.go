@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
@@ -103,4 +104,16 @@ func writeJSONFile(path string, value any) error {
 		return err
 	}
 	return disk.ReplaceFile(path, append(content, '\n'))
+}
+
+func (c *Cluster) allocateNode(role string, index int, usedPorts []int) (nodeLayout, error) {
+	portCount := 2
+	if role == metapb.RoleMeta || role == metapb.RoleGateway {
+		portCount += 2
+	}
+	allocated, err := c.ports.AllocatePorts(portCount, usedPorts)
+	if err != nil {
+		return nodeLayout{}, err
+	}
+	return nodeLayout{Role: role, Index: index, InternalPort: allocated[0], AdminPort: allocated[1], RolePorts: allocated[2:]}, nil
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/ports"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
@@ -49,8 +50,8 @@ func (c *Cluster) describeNode(layout nodeLayout) Node {
 		Role:          layout.Role,
 		DataDirectory: filepath.Join(c.config.DataDirectory, name),
 		LogFile:       filepath.Join(c.config.DataDirectory, logDirectoryName, name+".log"),
-		Address:       formatAddress(layout.InternalPort),
-		AdminAddress:  formatAddress(layout.AdminPort),
+		Address:       ports.FormatAddress(layout.InternalPort),
+		AdminAddress:  ports.FormatAddress(layout.AdminPort),
 	}
 	command := []string{
 		c.config.Binary, "node", node.Role,
@@ -74,15 +75,15 @@ func (c *Cluster) describeNode(layout nodeLayout) Node {
 	}
 	switch node.Role {
 	case metapb.RoleMeta:
-		node.EtcdClientAddress = formatAddress(layout.RolePorts[0])
+		node.EtcdClientAddress = ports.FormatAddress(layout.RolePorts[0])
 		command = append(command,
 			"--etcd-client-address", node.EtcdClientAddress,
-			"--etcd-peer-address", formatAddress(layout.RolePorts[1]),
+			"--etcd-peer-address", ports.FormatAddress(layout.RolePorts[1]),
 			"--log-replicas", strconv.Itoa(min(maxLogReplicaCount, len(c.layout.listNodes(metapb.RoleLog)))))
 	case metapb.RoleQuery, metapb.RoleFlush:
 		command = append(command, "--object-store", c.GetObjectStoreURL())
 	case metapb.RoleGateway:
-		node.HTTPAddress, node.GRPCAddress = formatAddress(layout.RolePorts[0]), formatAddress(layout.RolePorts[1])
+		node.HTTPAddress, node.GRPCAddress = ports.FormatAddress(layout.RolePorts[0]), ports.FormatAddress(layout.RolePorts[1])
 		if layout.Index == 0 {
 			node.HTTPAddress = resolvePort(c.config.HTTPAddress, layout.RolePorts[0])
 			node.GRPCAddress = resolvePort(c.config.GRPCAddress, layout.RolePorts[1])
@@ -104,7 +105,7 @@ func (l *layout) getMemoryShare(totalBytes int64, role string) int64 {
 func (l *layout) listMetaEndpoints() []string {
 	var endpoints []string
 	for _, node := range l.listNodes(metapb.RoleMeta) {
-		endpoints = append(endpoints, formatAddress(node.RolePorts[0]))
+		endpoints = append(endpoints, ports.FormatAddress(node.RolePorts[0]))
 	}
 	return endpoints
 }
@@ -114,5 +115,5 @@ func resolvePort(address string, freePort int) string {
 	if host, port, err := net.SplitHostPort(address); err == nil && port == "0" {
 		return net.JoinHostPort(host, strconv.Itoa(freePort))
 	}
-	return cmp.Or(address, formatAddress(freePort))
+	return cmp.Or(address, ports.FormatAddress(freePort))
 }

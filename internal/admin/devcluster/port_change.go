@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/ports"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 	"github.com/gunnarsen-visual/veclog/internal/metanode/membership"
@@ -14,7 +15,7 @@ import (
 // acquireStoredPorts takes the ports of c.layout, or gives every node new ones if any is in use.
 // The caller holds c.mutex.
 func (c *Cluster) acquireStoredPorts(ctx context.Context) error {
-	if conflict := c.ports.lockPorts(c.layout.listPorts()); conflict != nil {
+	if conflict := c.ports.LockPorts(c.layout.listPorts()); conflict != nil {
 		if err := c.checkPortsCanChange(ctx); err != nil {
 			return fmt.Errorf("%w; cannot move to other ports: %w", conflict, err)
 		}
@@ -48,7 +49,7 @@ func (c *Cluster) checkPortsCanChange(ctx context.Context) error {
 func (c *Cluster) replacePorts() error {
 	usedPorts := c.layout.listPorts()
 	for index, node := range c.layout.Nodes {
-		replacement, err := c.ports.allocateNode(node.Role, node.Index, slices.Concat(usedPorts, c.layout.listPorts()))
+		replacement, err := c.allocateNode(node.Role, node.Index, slices.Concat(usedPorts, c.layout.listPorts()))
 		if err != nil {
 			return err
 		}
@@ -62,7 +63,7 @@ func (c *Cluster) replacePorts() error {
 func (c *Cluster) storeMetaAddresses() error {
 	addressesByName := map[string]etcdserver.MemberAddresses{}
 	for _, node := range c.layout.listNodes(metapb.RoleMeta) {
-		addressesByName[node.getName()] = etcdserver.MemberAddresses{Client: formatAddress(node.RolePorts[0]), Peer: formatAddress(node.RolePorts[1])}
+		addressesByName[node.getName()] = etcdserver.MemberAddresses{Client: ports.FormatAddress(node.RolePorts[0]), Peer: ports.FormatAddress(node.RolePorts[1])}
 	}
 	for name := range addressesByName {
 		if err := membership.SetAddresses(filepath.Join(c.config.getPath(name), etcdserver.DirectoryName), name, addressesByName); err != nil {

@@ -2,7 +2,6 @@ package etcdserver
 
 import (
 	"context"
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -12,15 +11,19 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/ports"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait/waittest"
 )
 
+// The peer port is not ephemeral, because any outgoing connection could take such a port while the member is stopped.
 func newLoopbackConfig(t *testing.T, name string) Config {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	directory := t.TempDir()
+	allocator := ports.NewAllocator(directory)
+	t.Cleanup(allocator.ReleaseBlocks)
+	allocated, err := allocator.AllocatePorts(1, nil)
 	require.NoError(t, err)
-	defer listener.Close()
-	peerAddress := listener.Addr().String()
-	return Config{Name: name, Directory: t.TempDir(), ClientListenAddress: "127.0.0.1:0", ClientAddress: "127.0.0.1:0", PeerListenAddress: peerAddress, PeerAddress: peerAddress}
+	peerAddress := ports.FormatAddress(allocated[0])
+	return Config{Name: name, Directory: directory, ClientListenAddress: "127.0.0.1:0", ClientAddress: "127.0.0.1:0", PeerListenAddress: peerAddress, PeerAddress: peerAddress}
 }
 
 // joinAsVoter adds a member with config to the cluster of leader.

@@ -1,7 +1,6 @@
-package devcluster
+package ports
 
 import (
-	"net"
 	"slices"
 	"testing"
 
@@ -13,10 +12,10 @@ func TestConcurrentAllocatorsReturnDisjointPortsBelowTheEphemeralRange(t *testin
 	allocations := make([][]int, 16)
 	var tasks errgroup.Group
 	for index := range allocations {
-		allocator := &portAllocator{dataDirectory: t.TempDir(), locks: map[int]net.Listener{}}
-		defer allocator.releaseBlocks()
+		allocator := NewAllocator(t.TempDir())
+		defer allocator.ReleaseBlocks()
 		tasks.Go(func() (err error) {
-			allocations[index], err = allocator.allocatePorts(2*portBlockSize, nil)
+			allocations[index], err = allocator.AllocatePorts(2*portBlockSize, nil)
 			return err
 		})
 	}

@@ -1,4 +1,5 @@
-package devcluster
+// Package ports allocates loopback ports that stay free while their server is stopped.
+package ports
 
 import (
 	"fmt"
@@ -9,8 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"time"
-
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 // Ports come from below the ephemeral range (by default 32768 and up on Linux, 49152 on macOS). Otherwise any
@@ -21,17 +20,24 @@ const (
 	portBlockCount = (32768 - firstBlockPort) / portBlockSize
 )
 
-// portAllocator owns blocks of consecutive ports for one cluster.
+const lockTimeout = time.Second
+
+// Allocator owns blocks of consecutive ports for one cluster.
 //
 // A listener on a block's first port is its lock, which the kernel releases with the process. While the
-// cluster is stopped, a symbolic link to its directory makes new clusters prefer other blocks.
-type portAllocator struct {
-	dataDirectory string
-	locks         map[int]net.Listener // by first port
+// cluster is stopped, a symbolic link to its file at ownerPath makes new clusters prefer other blocks.
+type Allocator struct {
+	ownerPath string
+	locks     map[int]net.Listener // by first port
 }
 
-// lockPorts takes the blocks of ports that an earlier run allocated. It fails if a block or port is in use.
-func (a *portAllocator) lockPorts(ports []int) error {
+// NewAllocator returns an allocator whose blocks stay reserved while ownerPath exists.
+func NewAllocator(ownerPath string) *Allocator {
+	return &Allocator{ownerPath: ownerPath, locks: map[int]net.Listener{}}
+}
+
+// LockPorts takes the blocks of ports that an earlier run allocated. It fails if a block or port is in use.
+func (a *Allocator) LockPorts(ports []int) error {
 	for _, port := range ports {
 		block := port - port%portBlockSize
 		// A child process that was forked but has not yet executed can hold a closed listener briefly.
@@ -39,9 +45,9 @@ func (a *portAllocator) lockPorts(ports []int) error {
 		for a.locks[block] == nil && a.lockBlock(block) != nil || hasListener(port) {
 			if time.Now().After(deadline) {
 				if a.locks[block] == nil {
-					return fmt.Errorf("port %d of %s is in the block of a running cluster, which holds port %d", port, a.dataDirectory, block)
+					return fmt.Errorf("port %d of %s is in the block of a running cluster, which holds port %d", port, filepath.Dir(a.ownerPath), block)
 				}
-				return fmt.Errorf("port %d of %s is in use by another listener", port, a.dataDirectory)
+				return fmt.Errorf("port %d of %s is in use by another listener", port, filepath.Dir(a.ownerPath))
 			}
 			time.Sleep(time.Millisecond)
 		}
@@ -49,8 +55,8 @@ func (a *portAllocator) lockPorts(ports []int) error {
 	return nil
 }
 
-// allocatePorts returns portCount free ports that are not among usedPorts.
-func (a *portAllocator) allocatePorts(portCount int, usedPorts []int) ([]int, error) {
+// AllocatePorts returns portCount free ports that are not among usedPorts.
+func (a *Allocator) AllocatePorts(portCount int, usedPorts []int) ([]int, error) {
 	for {
 		var ports []int
 		for block := range a.locks {
@@ -69,7 +75,7 @@ func (a *portAllocator) allocatePorts(portCount int, usedPorts []int) ([]int, er
 	}
 }
 
-func (a *portAllocator) lockNewBlock() error {
+func (a *Allocator) lockNewBlock() error {
 	// Other systems have no such file.
 	ephemeralRange, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
 	blocks := listPortBlocks(string(ephemeralRange))
@@ -99,8 +105,8 @@ func listPortBlocks(ephemeralRange string) []int {
 	return append(disjoint, overlapping...)
 }
 
-func (a *portAllocator) lockBlock(block int) error {
-	listener, err := net.Listen("tcp", formatAddress(block))
+func (a *Allocator) lockBlock(block int) error {
+	listener, err := net.Listen("tcp", FormatAddress(block))
 	if err != nil {
 		return err
 	}
@@ -109,17 +115,18 @@ func (a *portAllocator) lockBlock(block int) error {
 	path := getReservationPath(block)
 	_ = os.MkdirAll(filepath.Dir(path), 0o700)
 	_ = os.Remove(path)
-	_ = os.Symlink(filepath.Join(a.dataDirectory, layoutFileName), path)
+	_ = os.Symlink(a.ownerPath, path)
 	return nil
 }
 
-func (a *portAllocator) releaseBlocks() {
+// ReleaseBlocks lets other allocators take the ports.
+func (a *Allocator) ReleaseBlocks() {
 	for _, listener := range a.locks {
 		listener.Close()
 	}
 }
 
-// isReserved reports whether the data directory that last used block still exists.
+// isReserved reports whether the owner that last used block still exists.
 func isReserved(block int) bool {
 	_, err := os.Stat(getReservationPath(block))
 	return err == nil
@@ -130,25 +137,14 @@ func getReservationPath(block int) string {
 }
 
 func hasListener(port int) bool {
-	listener, err := net.Listen("tcp", formatAddress(port))
+	listener, err := net.Listen("tcp", FormatAddress(port))
 	if err == nil {
 		listener.Close()
 	}
 	return err != nil
 }
 
-func formatAddress(port int) string {
+// FormatAddress returns the loopback address of port.
+func FormatAddress(port int) string {
 	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
-}
-
-func (a *portAllocator) allocateNode(role string, index int, usedPorts []int) (nodeLayout, error) {
-	portCount := 2
-	if role == metapb.RoleMeta || role == metapb.RoleGateway {
-		portCount += 2
-	}
-	ports, err := a.allocatePorts(portCount, usedPorts)
-	if err != nil {
-		return nodeLayout{}, err
-	}
-	return nodeLayout{Role: role, Index: index, InternalPort: ports[0], AdminPort: ports[1], RolePorts: ports[2:]}, nil
 }
