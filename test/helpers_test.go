@@ -11,20 +11,26 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
+const blockedCallTimeout = 1500 * time.Millisecond
+
 // newExpiringContext returns the context of a call that must not succeed, however long it waits.
 func newExpiringContext(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), blockedCallTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
 
 // requireBlockedCall requires that call fails retryably. Any call times out on a stalled machine,
-// so it repeats call until every running node has stayed responsive during one attempt.
+// so it repeats call, each time with twice the timeout, until every running node has stayed responsive during one attempt.
 func requireBlockedCall(t *testing.T, cluster *harness.Cluster, call func(context.Context) error) {
 	t.Helper()
 	const minProbeRoundCount = 10
+	timeout := blockedCallTimeout
 	harness.WaitUntil(t, "the call fails while every node is responsive", func() bool {
-		ctx, roundCount := newExpiringContext(t), make(chan int, 1)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		timeout *= 2
+		roundCount := make(chan int, 1)
 		go func() { roundCount <- cluster.CountProbeRounds(ctx, minProbeRoundCount) }()
 		requireRetryable(t, call(ctx))
 		return <-roundCount == minProbeRoundCount
