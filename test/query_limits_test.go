@@ -16,13 +16,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/racetest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
 func TestReadsKeepAQueryNodeWithinItsMemoryLimit(t *testing.T) {
-	if runtime.GOOS != "linux" || harness.IsRaceEnabled() {
+	if runtime.GOOS != "linux" || racetest.IsEnabled() {
 		t.Skip("RssAnon needs Linux, and nodes without the race detector's shadow memory")
 	}
 	t.Parallel()

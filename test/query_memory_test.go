@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/racetest"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker/load"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
@@ -19,7 +20,7 @@ import (
 // requireAnonymousMemoryBelow needs Linux, and nodes without the race detector's shadow memory.
 func requireAnonymousMemoryBelow(t *testing.T, node devcluster.Node, limit uint64) {
 	t.Helper()
-	if runtime.GOOS != "linux" || harness.IsRaceEnabled() {
+	if runtime.GOOS != "linux" || racetest.IsEnabled() {
 		return
 	}
 	process, err := procfs.NewProc(node.PID)
@@ -33,7 +34,7 @@ func TestBoundedStallIsSearchableWithinMemoryLimit(t *testing.T) {
 	t.Parallel()
 	const memoryLimit, dimension, keysPerRequest = 64 << 20, 1024, 250
 	keyCount := uint64(2 * memoryLimit / (4 * dimension))
-	if harness.IsRaceEnabled() {
+	if racetest.IsEnabled() {
 		keyCount /= 4
 	}
 	cluster := harness.StartCluster(t, devcluster.Config{QueryNodeCount: 1, ExtraFlags: map[string][]string{"query": {"--memory-limit=64MiB"}}})
@@ -68,7 +69,7 @@ func TestQueryStateFollowsLiveRowsNotHistory(t *testing.T) {
 	t.Parallel()
 	const keyCount, rowsPerRequest = 5000, 10_000
 	writeCount := 2_000_000
-	if harness.IsRaceEnabled() {
+	if racetest.IsEnabled() {
 		writeCount /= 10
 	}
 	cluster := harness.StartCluster(t, devcluster.Config{QueryNodeCount: 1})

@@ -7,14 +7,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/racetest"
 	// The import makes `go test` discard cached results when any code of the binary changes.
 	_ "github.com/gunnarsen-visual/veclog/internal/cli"
 )
@@ -33,17 +32,11 @@ func RunTests(m *testing.M) int {
 	return m.Run()
 }
 
-// IsRaceEnabled reports whether the tests, and therefore the nodes, run under the race detector.
-func IsRaceEnabled() bool {
-	info, ok := debug.ReadBuildInfo()
-	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}
-
 var buildBinary = sync.OnceValues(func() (string, error) { return linkBinary(binaryDirectory, "") })
 
 func linkBinary(directory, linkerFlags string) (path string, _ error) {
 	path = filepath.Join(directory, "veclog")
-	command := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-ldflags", linkerFlags, "-o", path,
+	command := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", racetest.IsEnabled()), "-ldflags", linkerFlags, "-o", path,
 		"github.com/gunnarsen-visual/veclog/cmd/veclog")
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%s: %w\n%s", command, err, output)

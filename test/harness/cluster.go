@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/racetest"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait/waittest"
 )
 
@@ -71,7 +72,7 @@ var (
 // A test cluster uses about one core on average; see journal/test-suite-duration.md.
 func getClusterLimit() int {
 	coresPerCluster := 2
-	if IsRaceEnabled() {
+	if racetest.IsEnabled() {
 		coresPerCluster = 8
 	}
 	return max(1, runtime.GOMAXPROCS(0)/coresPerCluster)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/racetest"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 )
 
@@ -76,6 +77,7 @@ func (f *indexedFixture) checkSearch(query Query, result Result) {
 
 // Each case alters a held-out top-10 query or its exact answer, which is marked as approximate.
 func TestIndexedResultMayOnlyOmitNeighbors(t *testing.T) {
+	racetest.SkipSequentialTest(t)
 	t.Parallel()
 	type alteration func(f *indexedFixture, query *Query, result *Result)
 	omitNearest := func(f *indexedFixture, query *Query, result *Result) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/racetest"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/training"
@@ -35,6 +36,9 @@ func TestMisfitIsFoundOnlyAfterWritesThatMakeSearchesCostly(t *testing.T) {
 		"normalized rows": {vector.Dot, newScaledFill(15, rewrittenRowCount), true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if test.isMisfit {
+				racetest.SkipSequentialTest(t)
+			}
 			buildRows := func(fillRow func([]float32, uint64), count uint64) (rows []record.Row) {
 				for index := range count {
 					values := make([]float32, dimension)

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/racetest"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -47,7 +48,12 @@ func newCorpus(t testing.TB, set vectorSet, space vector.Space, trainedRowCount,
 	return newCorpusWithEntries(t, set, space, trainedRowCount, rowCount, *hasSecondEntries)
 }
 
+const maxRowCountUnderRaceDetector = 5000
+
 func trainCodebook(t testing.TB, set vectorSet, space vector.Space, trainedRowCount int) *ivf.Codebook {
+	if trainedRowCount > maxRowCountUnderRaceDetector {
+		racetest.SkipSequentialTest(t)
+	}
 	listCount, values := ivf.ChooseListCount(int64(trainedRowCount)), make([]float32, space.Dimension)
 	trainer := ivf.NewTrainer(space, listCount, 1)
 	for index := range ivf.ChooseSampleCount(int64(trainedRowCount), listCount) {

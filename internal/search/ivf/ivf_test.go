@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/racetest"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -54,6 +55,7 @@ func generateDistortedRows(dimension, start, count int, distort distortion) [][]
 }
 
 func TestRecall(t *testing.T) {
+	racetest.SkipSequentialTest(t)
 	for name, distort := range distortions {
 		// A trainer considers a projection only above 320 dimensions, which takes longer.
 		dimensions := []int{8, 320}

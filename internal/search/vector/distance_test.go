@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/racetest"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
@@ -51,6 +52,7 @@ func TestComputeDistancesMatchesOracle(t *testing.T) {
 }
 
 func TestEqualVectorsHaveDistanceZero(t *testing.T) {
+	racetest.SkipSequentialTest(t)
 	visitDataSets(t, []Metric{L2, Cosine}, func(space Space, vectors []float32) {
 		rowCount := len(vectors) / space.Dimension
 		sources := []Source{{Block: buildFullBlock(space, vectors), End: rowCount, Rows: newVisibleRows(rand.New(rand.NewPCG(1, 0)), rowCount)}}
