@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
 	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -85,4 +86,33 @@ func TestUnmarshalMapAcceptsTheDeepestStoredObject(t *testing.T) {
 			require.Equal(t, fields, actual)
 		}
 	}
+}
+
+// FuzzUnmarshalMap passes any bytes, and compares the result for the library's encoding of those that the library accepts.
+func FuzzUnmarshalMap(f *testing.F) {
+	object, err := FromMap(map[string]any{"b": []any{"x", 1.5, nil}, "a": map[string]any{"c": true, "d": []string{"y", ""}}})
+	require.NoError(f, err)
+	data, err := proto.Marshal(object.Values)
+	require.NoError(f, err)
+	f.Add(data)
+	f.Add(data[:len(data)-1])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = UnmarshalMap(data)
+		values := new(structpb.Struct)
+		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, values) != nil {
+			return
+		}
+		// A response has only values that can be stored.
+		stored, err := Encode(Object{Values: values})
+		if err != nil {
+			return
+		}
+		decoded, err := Decode(stored)
+		require.NoError(t, err)
+		data, err = proto.Marshal(decoded.Values)
+		require.NoError(t, err)
+		actual, err := UnmarshalMap(data)
+		require.NoError(t, err)
+		require.Equal(t, ToMap(decoded), actual)
+	})
 }

@@ -125,6 +125,7 @@ func FuzzDecode(f *testing.F) {
 			{Key: []byte("c"), Vector: bytes.Repeat([]byte{0x3f}, format.getVectorSize())},
 			{Key: []byte("b"), Deleted: true},
 		}}, {Condition: &Condition{SkippedRows: RowSet{1}, SkippedKeyHashes: []uint64{2}}}}))
+		f.Add(format.Append(nil, []Write{{Rows: []Row{{Key: []byte("a"), Vector: make([]byte, format.getVectorSize()), Version: 3}, {Key: []byte("b"), Deleted: true, Version: 4}}}}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, err := Decode(data)

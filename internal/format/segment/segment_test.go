@@ -324,6 +324,8 @@ func FuzzDecode(f *testing.F) {
 	for vectorType, vector := range map[vectortype.Type]string{vectortype.Float16: "123456", vectortype.Int8: "1234567"} {
 		data, _ := encodeRows(f, Header{Dimension: 3, VectorType: vectorType, End: 2}, feature.Latest, 100, []testRow{{position: 1, vector: vector}, {position: 2, deleted: true}})
 		f.Add(data)
+		data, _ = encodeRows(f, Header{Dimension: 3, VectorType: vectorType, End: 1}, feature.Latest, 100, []testRow{{position: 1, version: 7, vector: vector}})
+		f.Add(data)
 	}
 	f.Fuzz(checkHostileSegment)
 }

@@ -180,6 +180,9 @@ func FuzzEveryRequest(f *testing.F) {
 			`{"searches": [{"vector": [1, 2], "top_k": 3, "output_attributes": []}, {"key": "a", "target_recall": 0.9}], "positions": ["x"]}`,
 			`{"name": "a", "dimension": 2, "seal_interval": "1s", "attribute_types": {"a.b": "string"}}`,
 			`{"schedule": {"interval": "60s", "retention": "120s"}}`,
+			`{"text": "red car", "text_operator": "and", "rank_by": "text_score - distance", "vector": [1, 2]}`,
+			`{"rows": [{"key": "a", "vector": [1], "version": "18446744073709551615"}]}`, `{"keys": ["a"], "versions": [2]}`,
+			`{"order_by": "price", "descending": true}`, `{"cursor": "x", "wait": "1s", "part": 1, "part_count": 2}`,
 		} {
 			if request := requestType.New().Interface(); UnmarshalJSON([]byte(body), request) == nil {
 				encoded, err := proto.Marshal(request)

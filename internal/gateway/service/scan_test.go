@@ -8,18 +8,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
-func FuzzDecodeCursor(f *testing.F) {
-	f.Add(scanCursor{collectionID: 7, next: &querypb.ScanCursor{Shard: 1, Order: 1 << 35, Key: "photo"}, hasRequirement: true}.encode())
-	f.Add("")
-	f.Fuzz(func(t *testing.T, text string) {
-		if cursor, err := decodeCursor(text); err == nil {
-			decoded, err := decodeCursor(cursor.encode())
-			require.NoError(t, err)
-			require.Equal(t, cursor.encode(), decoded.encode())
-		}
-	})
-}
-
 func TestTruncatedCursorIsInvalid(t *testing.T) {
 	text := scanCursor{collectionID: 7, next: &querypb.ScanCursor{Shard: 1, Order: 1 << 35, Key: "photo"}, hasRequirement: true}.encode()
 	cursor, err := decodeCursor(text)

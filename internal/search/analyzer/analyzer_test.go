@@ -63,3 +63,22 @@ func TestCacheChangesNoWordOfAnyText(t *testing.T) {
 		}
 	})
 }
+
+// A query has no stem cache, and must find the words of a row that has the same text.
+func FuzzAppendWords(f *testing.F) {
+	for _, text := range []string{"Running dogs' café", "東京 ﬁnal İstanbul 3.5 l’été", strings.Repeat("é", 200), "a\xffb\u0301\u200d"} {
+		f.Add(text)
+	}
+	cached := Acquire()
+	defer cached.Release()
+	f.Fuzz(func(t *testing.T, text string) {
+		for _, language := range []Language{English, None} {
+			words := listWords(new(Analyzer), language, text)
+			require.Equal(t, words, listWords(cached, language, text))
+			for _, word := range words {
+				require.True(t, 0 < len(word) && len(word) <= maxWordSize, "%q", word)
+				require.True(t, utf8.ValidString(word) || !utf8.ValidString(text), "%q", word)
+			}
+		}
+	})
+}

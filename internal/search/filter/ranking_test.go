@@ -161,3 +161,22 @@ func BenchmarkRanking(b *testing.B) {
 		})
 	}
 }
+
+func FuzzCompileRanking(f *testing.F) {
+	for _, expression := range []string{
+		"text_score - distance", "sqrt(attributes.sales) + pow(attributes.camera.year, 3) + log(1)", "has(attributes.absent) ? attributes.absent : 0.5",
+		"double(int(timestamp(attributes.created))) / 0.0", `size(attributes.tags.filter(tag, tag == "a"))`,
+	} {
+		f.Add(expression)
+	}
+	row := newRankedRow(f, map[string]any{"sales": 9, "tags": []string{"a", "b"}, "created": "1970-01-02", "camera": map[string]any{"year": 2}})
+	f.Fuzz(func(t *testing.T, expression string) {
+		compiled, err := CompileContext(t.Context(), expression, Options{IsRanking: true})
+		if err != nil {
+			return
+		}
+		if score, err := compiled.ComputeScore(row); err == nil {
+			require.True(t, score == FailedScore || math.Abs(score) <= math.MaxFloat64, "score %v", score)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
@@ -35,12 +36,14 @@ func FuzzReadDocuments(f *testing.F) {
 	f.Add(`{"format_version": 2, "id": "1", "checkpoints": [3, 4]}`)
 	f.Add(`{"format_version": 2, "name": "a", "aliases": {"b": "a"}, "snapshots": [{"collection": "a", "name": "a", "create_unix_ms": 1, "id": "1"}]}`)
 	f.Add(`{"format_version": 1, "interval_ms": 1000, "retention_ms": 2000}`)
+	f.Add(`{"format_version": 1, "tombstone_retention_ns": 1000, "text_attributes": ["title"], "text_language": "english"}`)
 	recordKey := CheckpointRecord{CollectionID: 1, Checkpoints: []uint64{3, 4}}.GetKey()
 	f.Fuzz(func(t *testing.T, content string) {
 		ctx, store := t.Context(), objectstore.NewMemory()
 		for _, key := range []string{
 			identityKey, GetSchemaKey(1), GetCatalogKey(1), recordKey, getBackupKey("a"),
 			aliasesPrefix + "1.json", manifest.GetCollectionPrefix(1) + scheduleSettingDirectory + "1.json",
+			manifest.GetCollectionPrefix(1) + tombstoneSettingDirectory + "1.json", manifest.GetCollectionPrefix(1) + textSettingDirectory + "1.json",
 		} {
 			require.NoError(t, objectstore.CreateFromBytes(ctx, store, key, []byte(content)))
 		}
@@ -53,6 +56,8 @@ func FuzzReadDocuments(f *testing.F) {
 		isAccepted(ReadBackup(ctx, store, "a"))
 		isAccepted(ReadAliases(ctx, store))
 		isAccepted(ReadScheduleSetting(ctx, store, 1))
+		isAccepted(ReadTombstoneSetting(ctx, store, &metapb.Collection{Id: 1}))
+		isAccepted(ReadTextIndexSetting(ctx, store, 1))
 		if record, err := ReadCheckpointRecord(ctx, store, recordKey); isAccepted(record, err) {
 			require.Equal(t, []uint64{3, 4}, record.Checkpoints)
 		}
