@@ -131,6 +131,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [index-stopping](index-stopping.md) | Stopping a search on its own evidence | Superseded by [list-stopping-rule](list-stopping-rule.md) |
 | [index-calibration](index-calibration.md) | How much evidence the searches of a collection need | Superseded by [list-stopping-rule](list-stopping-rule.md) |
 | [list-stopping-rule](list-stopping-rule.md) | How many lists a search scans, and a cheaper calibration that includes the queries of users | Current |
+| [merged-recall-calibration](merged-recall-calibration.md) | Calibrating over ten mirror sets for their merged hits, measured against the true top 10 of 500 million rows | Current |
 | [index-drifted-search](index-drifted-search.md) | Searching a new topic before the codebook is extended | Current |
 | [index-outliers](index-outliers.md) | Finding the rows that lie far from the centroid of their list | Current |
 | [rescoring-by-bounds](rescoring-by-bounds.md) | How many vectors a search reads, also for texts among images | Current |

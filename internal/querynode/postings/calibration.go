@@ -84,11 +84,11 @@ type Calibrator struct {
 	limits           missLimits
 	isHeldOut        bool
 
-	mutex      sync.Mutex
-	queryCount int
+	mutex   sync.Mutex
+	queries measuredQueries
 	// These are indexed by level. Each level adds thresholdOffsetStep to the offset.
-	missRateSums, poorCounts []float64
-	probeCounts              [][]int
+	poorCounts  []float64
+	probeCounts [][]int
 }
 
 // NewRowCalibrator returns a calibrator whose queries are stored rows. Those would be too easy, because their near-duplicates share their
@@ -106,7 +106,7 @@ func NewQueryCalibrator(rowShare float64, rowCalibration Calibration) *Calibrato
 
 func (c *Calibrator) allocateLevels(offsetRange float64) *Calibrator {
 	levelCount := int(offsetRange/thresholdOffsetStep) + 1
-	c.missRateSums, c.poorCounts, c.probeCounts = make([]float64, levelCount), make([]float64, levelCount), make([][]int, levelCount)
+	c.poorCounts, c.probeCounts = make([]float64, levelCount), make([][]int, levelCount)
 	return c
 }
 
@@ -134,27 +134,25 @@ func (c *Calibrator) MeasureQuery(ctx context.Context, searcher *Searcher, views
 	}
 	// Any hits among identical vectors are correct, which says nothing about other queries.
 	if err == nil && len(results[0].Hits) == query.TopK && result.Hits[0].Distance < result.Hits[query.TopK-1].Distance {
-		c.addResults(query, results, result.Hits)
+		c.addResults(query, results, result.Hits, searcher.describeFirstHit(result.Hits))
 	}
 	return err
 }
 
 // addResults takes the result of each of the first levels.
-func (c *Calibrator) addResults(query *Query, results []Result, expected []replica.Hit) {
+func (c *Calibrator) addResults(query *Query, results []Result, expected []replica.Hit, measured measuredQuery) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queryCount++
 	// Only these hits outlast a merge with those of the other shards. The later ones can be far easier to find.
-	meanMergedCount := float64(query.TopK) * c.rowShare
-	mergedCount, judgedCount := max(int(meanMergedCount), 1), max(query.countPossibleHits(query.TopK), minPoorHitCount)
-	for level, result := range results[:min(len(results), len(c.missRateSums))] {
-		// If only some first hits outlast the merge, all misses may be among those.
-		c.missRateSums[level] += float64(countMisses(result.Hits[:mergedCount], expected[:mergedCount])) / min(float64(mergedCount), meanMergedCount)
+	mergedCount, judgedCount := max(int(float64(query.TopK)*c.rowShare), 1), max(query.countPossibleHits(query.TopK), minPoorHitCount)
+	for level, result := range results[:min(len(results), len(c.poorCounts))] {
+		measured.missRates = append(measured.missRates, float64(countMisses(result.Hits[:mergedCount], expected[:mergedCount]))/float64(mergedCount))
 		if missesMost(result.Hits[:judgedCount], expected) && missesMost(result.Hits[:mergedCount], expected) {
 			c.poorCounts[level]++
 		}
 		c.probeCounts[level] = append(c.probeCounts[level], result.ProbeCount)
 	}
+	c.queries.addQuery(measured)
 }
 
 func missesMost(hits, expected []replica.Hit) bool {
@@ -185,13 +183,14 @@ func (c *Calibrator) GetCalibration() Calibration {
 
 // findThresholdOffset needs the mutex.
 func (c *Calibrator) findThresholdOffset() float64 {
-	if c.queryCount < minMeasuredQueryCount {
+	if len(c.queries) < minMeasuredQueryCount {
 		return c.fallback.ThresholdOffset
 	}
-	maxMissSum, maxPoorCount := c.limits.missRate*float64(c.queryCount), c.limits.poorRate*float64(c.queryCount)
-	countableCount := min(max(c.poorCounts[0], maxPoorCount), countablePoorRate*float64(c.queryCount))
+	missRates, poorWeight := c.queries.estimateMergedMisses(c.rowShare, len(c.poorCounts))
+	maxPoorCount := c.limits.poorRate * float64(len(c.queries)) / poorWeight
+	countableCount := max(min(c.poorCounts[0], countablePoorRate*float64(len(c.queries))), maxPoorCount)
 	poorLevel := findLevel(c.poorCounts, countableCount) + float64(poorSlope/thresholdOffsetStep*math.Log(countableCount/maxPoorCount))
-	level := min(max(findLevel(c.missRateSums, maxMissSum), poorLevel), float64(len(c.poorCounts)-1))
+	level := min(max(findLevel(missRates, c.limits.missRate), poorLevel), float64(len(c.poorCounts)-1))
 	return c.lowest.ThresholdOffset + float64(thresholdOffsetStep*level)
 }
 

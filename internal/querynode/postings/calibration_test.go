@@ -103,3 +103,17 @@ func TestIdenticalVectorsGiveNoNegativeThresholdOffset(t *testing.T) {
 	c := newCorpus(t, functionSet{fillRow: func(output []float32, _ uint64) { generator.FillRow(output, 0) }}, recallSpace, 10_000, 10_000)
 	require.GreaterOrEqual(t, c.measureCalibration(t, 256).ThresholdOffset, 0.0)
 }
+
+func TestCalibrationOfEasyDataDoesNotRiseWithTheMirrorSets(t *testing.T) {
+	t.Parallel()
+	c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), recallSpace, recallRowCount, recallRowCount)
+	measureOffset := func(setCount float64) float64 {
+		calibrator, values := postings.NewQueryCalibrator(1/setCount, postings.Calibration{ThresholdOffset: -2.5}), make([]float32, c.space.Dimension)
+		for index := range uint64(postings.CalibrationQueryCount) {
+			c.set.FillQuery(values, index)
+			require.NoError(t, calibrator.MeasureQuery(t.Context(), c.searcher, c.slots, values))
+		}
+		return calibrator.GetCalibration().ThresholdOffset
+	}
+	require.InDelta(t, measureOffset(10), measureOffset(80), 0.4)
+}
