@@ -167,6 +167,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [hybrid-search](hybrid-search.md) | Fusion and `rank_by` from one view of each shard, without the attributes of most candidates | Current |
 | [filter-planner](filter-planner.md) | How a read uses the term index: direct scoring, postings by position and by list, and full passes | Current |
 | [filter-costs](filter-costs.md) | Codes for groups and ranges, planning by time, and what filtered searches still cost | Current |
+| [entry-codes](entry-codes.md) | The codes of categories and ranges are written with the entries, and outlast extensions and sweeps | Current |
 | [filter-compilation](filter-compilation.md) | Fast compilation, and bounds on a filter's cost | Current |
 | [declared-attributes](declared-attributes.md) | Declarations, and loops in filters | Current |
 | [declared-type-binding](declared-type-binding.md) | Declared timestamps, dotted names and partition columns | Current |

@@ -89,7 +89,6 @@ func (m *catalogModel) checkFilters(methods map[string]int) (recall float64) {
 	for range rowCount {
 		// The newest row must be findable at once, through every filter that it passes.
 		ownKeyIndex := m.random.IntN(catalogKeyCount)
-		// The earlier rows are often enough for a search to add them to the cached terms.
 		m.writeCatalogRows(m.random.Perm(catalogKeyCount)[:m.random.IntN(1000)])
 		m.writeCatalogRows([]int{ownKeyIndex})
 		ownRow := m.rows[strconv.Itoa(ownKeyIndex)]
@@ -190,12 +189,12 @@ func TestIndexedFiltersAgreeWithTheRowsThroughRewritesAndRestarts(t *testing.T) 
 		change()
 		require.GreaterOrEqual(t, m.checkFilters(methods), 0.95)
 	}
-	require.Positive(t, m.sumListMetric("cached_term_searches_total"))
+	require.Positive(t, m.sumListMetric("coded_searches_total"))
 	require.Positive(t, methods["lists"])
 	require.Positive(t, methods["matches"])
 }
 
-func TestRangeThatExcludesTheQuerysSurroundingsUsesCachedEntries(t *testing.T) {
+func TestRangeThatExcludesTheQuerysSurroundingsUsesCodes(t *testing.T) {
 	const topK = 10
 	config := buildIndexConfig(1, fmt.Sprint("--index-training-rows=", catalogKeyCount))
 	m := &catalogModel{syntheticCollection: startSyntheticCollection(t, config, client.Collection{Metric: client.L2}), random: rand.New(rand.NewPCG(1, 2)), rows: map[string]catalogRow{}}
@@ -234,16 +233,14 @@ func TestRangeThatExcludesTheQuerysSurroundingsUsesCachedEntries(t *testing.T) {
 	}
 	slices.Sort(prices)
 	foundCount, searchCount := 0, 0
-	for ; m.sumListMetric("cached_term_searches_total") < 120; searchCount++ {
-		require.Less(t, searchCount, 200, "the searches do not use cached entries")
+	for ; m.sumListMetric("coded_searches_total") < 120; searchCount++ {
+		require.Less(t, searchCount, 200, "the searches do not use codes")
 		minPrice := prices[catalogKeyCount/2+m.random.IntN(catalogKeyCount/20)]
 		filter := catalogFilter{fmt.Sprint("attributes.price >= ", minPrice), func(row catalogRow) bool { return row.price >= minPrice }}
-		// Only its entry finds this row. The cache has passed it if many rows follow, and otherwise the search lists it.
+		// Only its entry finds this row.
 		writeRows(catalogKeyCount, 1, drawNearCenter, func(int) int { return minPrice + searchCount%2*m.random.IntN(minPrice) })
-		// These keys are new, because overwrites would start sweeps, and each sweep discards the cache.
 		writeRows(len(m.rows), m.random.IntN(1000), drawRow, keepPrice)
 		query := client.Query{Vector: drawNearCenter(), TopK: topK, Filter: filter.expression}
-		// Concurrent searches fill the cache together.
 		var others errgroup.Group
 		for range 3 {
 			others.Go(func() error {

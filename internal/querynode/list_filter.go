@@ -11,11 +11,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
-	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 // listFilter applies the filter of one search of the lists. The expression decides about each row, and the term index excludes
-// rows beforehand in one of three ways: it tests the rows that the search meets, it also selects the cached entries of the filter's
+// rows beforehand in one of three ways: it tests the rows that the search meets, it also selects the entries with the codes of the filter's
 // terms or range, or it lists all matches and selects their entries.
 type listFilter struct {
 	limitedFilter
@@ -25,8 +24,8 @@ type listFilter struct {
 	testCount, passedCount int64
 	// workLimit is the result of getWorkLimit, or 0 if listing the matches would not make the search cheaper.
 	workLimit time.Duration
-	// mayCacheRange is set until the search has asked for the cached entries of a range.
-	mayCacheRange bool
+	// mayRequestCodes is set while the search has no selection, until it has asked for codes.
+	mayRequestCodes bool
 	// needsRestart is set once the running search should start again: with the listed matches if prefersListing is set, or else with selection.
 	needsRestart, prefersListing bool
 	selection                    *postings.Selection
@@ -49,44 +48,30 @@ func (f *listFilter) release() {
 // prepare chooses how rows are excluded. It sets listedRows if the search should score those instead.
 func (f *listFilter) prepare(scoredCountLimit int) {
 	if lookup := f.lookup; lookup.matches != nil && lookup.uncoveredRowCount == 0 {
-		if lookup.prefersCachedTerms(scoredCountLimit) {
-			f.selection = f.search.SelectCachedTerms(lookup.terms, lookup.selector, lookup.matches, lookup.applied)
-		}
 		switch {
-		case f.selection != nil:
-			f.useCachedEntries(f.selection)
+		case lookup.prefersCodes(scoredCountLimit) && f.selectCodes(maxSelectiveShare):
+			f.workLimit = lookup.getWorkLimit()
 		case lookup.prefersListing():
 			f.listMatches(scoredCountLimit, lookup.getMaxLocatedCount())
 		default:
-			if f.workLimit, f.mayCacheRange = lookup.getWorkLimit(), true; f.prefersCachedRange() {
-				f.selectCachedRange()
-			}
+			f.workLimit, f.mayRequestCodes = lookup.getWorkLimit(), true
 		}
 	}
 	// With fewer live matches the search must be exact, which the lists ensure only for a query with Accept.
 	f.evaluatesOnlyHits = f.listedRows == nil && f.lookup.uncoveredRowCount == 0 && f.lookup.decidesFilter(f.rowFilter) && f.lookup.selectsLiveRows(postings.MinMatchCount)
 }
 
-// useCachedEntries keeps the work limit only for a conjunction, whose matches can be far fewer than the selected rows.
-func (f *listFilter) useCachedEntries(selection *postings.Selection) {
-	if f.selection, f.workLimit = selection, 0; f.lookup.selector.Operation != termquery.OperationLookup {
-		f.workLimit = f.lookup.getWorkLimit()
+// selectCodes sets selection to the entries of the most selective operand that has codes. It asks for the codes of the more selective ones
+// that pass at most maxRequestedShare of the rows.
+func (f *listFilter) selectCodes(maxRequestedShare float64) (isSelected bool) {
+	for _, operand := range f.lookup.listCodableOperands() {
+		if f.selection = f.search.SelectCodes(operand); f.selection != nil {
+			return true
+		} else if f.lookup.matches.EstimateShare(operand) <= maxRequestedShare {
+			f.search.RequestCodes(f.lookup.terms, operand.Column)
+		}
 	}
-}
-
-// prefersCachedRange is false for an attribute that is independent of the vectors, unless most rows have their own entries.
-// The codes of such a range exclude few large groups, and are slow to build for those.
-func (f *listFilter) prefersCachedRange() bool {
-	return f.lookup.isFarFromMatches(f.testCount, f.passedCount) || max(f.testCount, f.lookup.estimateTestCount()) >= minJudgedTestCount && f.search.HasFewGroups()
-}
-
-func (f *listFilter) selectCachedRange() (isSelected bool) {
-	f.mayCacheRange = false
-	selection := f.search.SelectCachedRange(f.lookup.terms, f.lookup.selector, f.lookup.matches, f.lookup.applied)
-	if selection != nil {
-		f.useCachedEntries(selection)
-	}
-	return selection != nil
+	return false
 }
 
 // acceptHits reports whether all hits pass the expression.
@@ -100,7 +85,7 @@ func (f *listFilter) acceptHits(ctx context.Context, hits []replica.Hit) bool {
 // and they are at most locatedCountLimit.
 func (f *listFilter) listMatches(scoredCountLimit int, locatedCountLimit int64) {
 	buffer := rowIDPool.Get().(*[]termindex.RowID)
-	*buffer, f.selection, f.workLimit, f.prefersListing, f.mayCacheRange = (*buffer)[:0], nil, 0, false, false
+	*buffer, f.selection, f.workLimit, f.prefersListing, f.mayRequestCodes = (*buffer)[:0], nil, 0, false, false
 	hasFewRows := true
 	visit := func(rows []termindex.RowID) bool {
 		if locatedCountLimit -= int64(len(rows)); locatedCountLimit < 0 && !hasFewRows {
@@ -119,7 +104,7 @@ func (f *listFilter) listMatches(scoredCountLimit int, locatedCountLimit int64) 
 		return true
 	}
 	if f.lookup.matches.GetMaxCount() <= int64(scoredCountLimit) {
-		f.lookup.matches.VisitRows(nil, visit)
+		f.lookup.matches.VisitRows(visit)
 	} else {
 		f.mask = f.lookup.matches.BuildMask(visit)
 	}
@@ -134,8 +119,8 @@ func (f *listFilter) listMatches(scoredCountLimit int, locatedCountLimit int64) 
 func (f *listFilter) checkWork() {
 	switch {
 	case f.needsRestart:
-	case f.mayCacheRange && f.prefersCachedRange():
-		f.needsRestart = f.selectCachedRange()
+	case f.mayRequestCodes && f.lookup.isFarFromMatches(f.testCount, f.passedCount):
+		f.mayRequestCodes, f.needsRestart = false, f.selectCodes(maxCodedShare)
 	case f.workLimit > 0 && f.exceedsWorkLimit():
 		f.needsRestart, f.prefersListing = true, true
 	}

@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
@@ -33,8 +34,10 @@ const (
 	maxScoredCount, scoredRowRatio = 1024, 64
 	// A search of the lists tests about as many rows as hold testsPerMatch matches. Up to minListedCount matches are always listed.
 	testsPerMatch, minListedCount = 200, 16384
-	// A term on one in maxCachedTermRatio rows is cached even if listing it is cheap. An attribute has few such terms, so few share a code.
-	maxCachedTermRatio = 500
+	// The codes of an attribute serve a lookup of one in maxCodedRowRatio to maxCodedShare of the rows. A lookup of at most
+	// maxSelectiveShare asks for them, and a wider one only if the search is far from its matches.
+	maxCodedRowRatio                 = 1000
+	maxCodedShare, maxSelectiveShare = 0.75, 0.15
 	// With a selection, a search tests about selectedTestCount members of its groups.
 	selectedTestCount = 4096
 )
@@ -47,7 +50,6 @@ const (
 	// A search that starts again repeats work of about restartTime.
 	restartTime = 2 * time.Millisecond
 	// A filter depends on the vectors if, after minJudgedTestCount tests, minCorrelationRatio times fewer of the tested rows have passed than of all rows.
-	// At that many tests, the cached entries of a range also save about as much as they cost.
 	minJudgedTestCount, minCorrelationRatio = 8192, 4
 	// Such a search usually needs several times the work that it has done, so its work limit is farWorkDivisor times lower.
 	farWorkDivisor = 4
@@ -67,13 +69,26 @@ func (l *termLookup) estimateTestCount() int64 {
 	return min(testsPerMatch*l.liveRowCount/max(l.estimateCandidateCount(), 1), l.liveRowCount)
 }
 
-// prefersCachedTerms reports whether the matches are too many to be listed for each search. The cached rows of an operand can be
+// prefersCodes reports whether the matches are too many to be listed for each search. The entries with the codes of an operand can be
 // far more than the matches of a conjunction.
-func (l *termLookup) prefersCachedTerms(scoredCountLimit int) bool {
-	if l.selector.Operation != termquery.OperationLookup {
-		return !l.prefersListing()
+func (l *termLookup) prefersCodes(scoredCountLimit int) bool {
+	return !l.prefersListing() || l.selector.Operation == termquery.OperationLookup && l.matches.GetMaxCount() > max(int64(2*scoredCountLimit), l.liveRowCount/maxCodedRowRatio)
+}
+
+// listCodableOperands returns the lookups that every match passes, and whose codes could serve a search, the most selective first.
+// A list has too many terms for the codes of an entry.
+func (l *termLookup) listCodableOperands() []*termquery.Selector {
+	operands := []*termquery.Selector{l.selector}
+	if l.selector.Operation == termquery.OperationAnd {
+		operands = slices.Clone(l.selector.Operands)
 	}
-	return l.matches.GetMaxCount() > min(minListedCount, max(int64(2*scoredCountLimit), l.liveRowCount/maxCachedTermRatio))
+	operands = slices.DeleteFunc(operands, func(operand *termquery.Selector) bool {
+		return operand.Operation != termquery.OperationLookup || !operand.Column.IsSingleValued() || l.matches.EstimateShare(operand) > maxCodedShare
+	})
+	slices.SortFunc(operands, func(left, right *termquery.Selector) int {
+		return cmp.Compare(l.matches.EstimateShare(left), l.matches.EstimateShare(right))
+	})
+	return operands
 }
 
 func (l *termLookup) estimateTestingTime() time.Duration {

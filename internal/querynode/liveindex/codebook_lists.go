@@ -54,6 +54,10 @@ type codebookLists struct {
 	// interruptMaintenance ends the context of the current round of maintainLists.
 	interruptMaintenance atomic.Pointer[context.CancelFunc]
 
+	// codedColumns is nil until the first of columnRequests.
+	codedColumns   atomic.Pointer[codedColumnSet]
+	columnRequests chan columnRequest
+
 	ctx         context.Context
 	cancel      context.CancelFunc
 	tasks       sync.WaitGroup
@@ -70,7 +74,7 @@ type codebookLists struct {
 }
 
 func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook) *codebookLists {
-	g := &codebookLists{collection: c, id: loaded.id, base: loaded.codebook.ListLayers()[0], createTime: time.Now()}
+	g := &codebookLists{collection: c, id: loaded.id, base: loaded.codebook.ListLayers()[0], createTime: time.Now(), columnRequests: make(chan columnRequest, minRequestCount)}
 	g.layers.Store(g.newLayerSet(loaded, postings.New(loaded.codebook)))
 	g.setWrittenLayers(g.getLayers())
 	g.ctx, g.cancel = context.WithCancel(ctx)
@@ -81,6 +85,7 @@ func (g *codebookLists) start() {
 	g.tasks.Go(g.addMissingShards)
 	g.tasks.Go(g.maintainLists)
 	g.tasks.Go(g.maintainMemberCodes)
+	g.tasks.Go(g.maintainCodedColumns)
 	g.tasks.Go(g.followDrift)
 	g.tasks.Go(g.maintainCalibrations)
 	g.tasks.Go(g.maintainFit)

@@ -6,9 +6,11 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -39,12 +41,18 @@ func (f *listFixture) checkSearch(random *rand.Rand, compiled *filter.Filter) {
 	search.AddView(f.shard, &view)
 	assert.True(f.t, search.FinishViews())
 	rows := slices.DeleteFunc(slices.Collect(view.IterateLiveRows(0, view.Applied())), func(row replica.StoredRow) bool { return query.Accept != nil && !query.Accept(row) })
-	if selection := search.StartSelection(); query.Accept != nil && selection != nil {
-		// The search must then find every match, so the selection may omit none.
-		query.Selection, query.TopK = selection, len(rows)
-		for _, row := range rows {
-			search.AddRows(selection, []termindex.RowID{termindex.NewRowID(0, row.GetPosition())})
+	if query.Accept != nil && random.IntN(3) > 0 {
+		query.Selection = search.SelectCodes(compiled.GetSelector())
+	}
+	if query.Accept != nil && query.Selection == nil {
+		query.Selection = search.StartSelection()
+		for index := 0; query.Selection != nil && index < len(rows); index++ {
+			search.AddRows(query.Selection, []termindex.RowID{termindex.NewRowID(0, rows[index].GetPosition())})
 		}
+	}
+	if query.Selection != nil {
+		// The search must then find every match, so the selection may omit none.
+		query.TopK = len(rows)
 	}
 	expected := rows[random.IntN(len(rows))]
 	query.Vector = expected.GetVector()
@@ -67,6 +75,7 @@ func TestSearchesHoldWhileRowsAndExtensionsChangeConcurrently(t *testing.T) {
 		extended := trainExtension(t, base, topic)
 		f := startListFixture(t, base, 1<<30)
 		f.overwriteRows(topic.FillRow)
+		terms := f.indexTerms(compiled)
 		ctx, cancel := context.WithCancel(t.Context())
 		var tasks sync.WaitGroup
 		repeatTask := func(seed uint64, task func(*rand.Rand)) {
@@ -83,6 +92,14 @@ func TestSearchesHoldWhileRowsAndExtensionsChangeConcurrently(t *testing.T) {
 			f.overwriteRows([]func([]float32, uint64){generator.FillRow, topic.FillRow, topic.FillRow}[random.IntN(3)])
 			time.Sleep(100 * time.Millisecond)
 		})
+		// Without requests, maintainCodedColumns leaves the columns to this task.
+		request := columnRequest{compiled.GetSelector().Column, terms}
+		repeatTask(5, func(random *rand.Rand) {
+			if f.openColumn(request, new(atomic.Int64)); len(f.getCodedColumns()) > 1 {
+				f.closeColumn(f.getCodedColumns()[0])
+			}
+			time.Sleep(time.Duration(random.IntN(20)*random.IntN(20)) * time.Millisecond)
+		})
 		random := rand.New(rand.NewPCG(6, 0))
 		for id := range uint64(40) {
 			request := &extensionRequest{loadedCodebook{extensionIDs: []uint64{id}, codebook: extended}, []uint64{fixtureKeyCount}}
@@ -96,5 +113,6 @@ func TestSearchesHoldWhileRowsAndExtensionsChangeConcurrently(t *testing.T) {
 		}
 		cancel()
 		tasks.Wait()
+		require.Positive(t, testutil.ToFloat64(f.collection.metrics.codedSearches))
 	}
 }

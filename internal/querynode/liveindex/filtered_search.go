@@ -30,9 +30,3 @@ func (s *Search) AddRows(selection *postings.Selection, rows []termindex.RowID) 
 
 // GetScannedEntryCount returns the entries that the running call of FindHits has scanned so far.
 func (s *Search) GetScannedEntryCount() int { return s.searcher.GetPartialResult().ScannedRowCount }
-
-// HasFewGroups reports whether the lists have an entry of its own for most rows.
-func (s *Search) HasFewGroups() bool {
-	const minDistinctShare = 0.6
-	return s.layers.lists.GetDistinctShare() >= minDistinctShare
-}

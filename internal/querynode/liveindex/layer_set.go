@@ -27,7 +27,6 @@ type layerSet struct {
 	// encoders holds *rowEncoder.
 	encoders  sync.Pool
 	searchers bufferpool.ExpiringPool[searcher]
-	termCodes *termCodeCache
 }
 
 // recentRowSize estimates the bytes of an element of recentRows, with its key and its share of the map's nodes.
@@ -39,7 +38,7 @@ type slotRow struct {
 }
 
 func (g *codebookLists) newLayerSet(loaded loadedCodebook, lists *postings.Lists) *layerSet {
-	l := &layerSet{codebookLists: g, extensionIDs: loaded.extensionIDs, codebook: loaded.codebook, lists: lists, termCodes: newTermCodeCache()}
+	l := &layerSet{codebookLists: g, extensionIDs: loaded.extensionIDs, codebook: loaded.codebook, lists: lists}
 	l.encoders.New = func() any { return newRowEncoder(l.codebook) }
 	l.searchers.IsLarge = (*searcher).isLarge
 	l.searchers.New = func() *searcher {
@@ -69,12 +68,13 @@ type rowWriter struct {
 	sets     []*layerSet
 	encoders [2]*rowEncoder
 	epoch    *epoch.Epoch
+	columns  codedColumnSet
 }
 
 // beginWrite returns a writer that the caller must end.
 func (m *shardPostings) beginWrite() rowWriter {
 	w := rowWriter{slot: m.slot, epoch: m.codebookLists.rowWriters.BeginRead()}
-	w.sets = *m.codebookLists.writtenLayers.Load()
+	w.sets, w.columns = *m.codebookLists.writtenLayers.Load(), m.codebookLists.getCodedColumns()
 	for index, set := range w.sets {
 		w.encoders[index] = set.encoders.Get().(*rowEncoder)
 	}

@@ -10,7 +10,7 @@ const metricPrefix = "veclog_query_list_"
 
 type metrics struct {
 	rejectedRows                      prometheus.Counter
-	cachedTermSearches                prometheus.Counter
+	codedSearches                     prometheus.Counter
 	readaheadRows                     prometheus.Counter
 	searches, exactFallbacks          prometheus.Counter
 	probes, scannedRows, rescoredRows prometheus.Counter
@@ -35,18 +35,18 @@ func newMetrics(n *Node) *metrics {
 		return n.Metrics.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
 	return &metrics{
-		searches:           newCounter("searches_total", "Searches that the lists answered."),
-		exactFallbacks:     newCounter("exact_fallbacks_total", "Searches that were scanned exactly although they allowed the index."),
-		cachedTermSearches: newCounter("cached_term_searches_total", "Searches that scanned only the cached entries of their filters' terms."),
-		probes:             newCounter("probes_total", "Lists that searches scanned."),
-		scannedRows:        newCounter("scanned_rows_total", "Entries whose distance searches estimated."),
-		rejectedRows:       newCounter("rejected_rows_total", "Rows that searches read in the order of the lists, and that their filters or full groups rejected."),
-		rescoredRows:       newCounter("rescored_rows_total", "Rows whose exact distance searches computed."),
-		readaheadRows:      newCounter("readahead_rows_total", "Rescored rows that were requested from the disk in batches, because many vectors were not in memory."),
-		loadedRows:         newCounter("loaded_rows_total", "Entries read from index files."),
-		reassignedRows:     newCounter("reassigned_rows_total", "Stored rows that were encoded because no index file had their entry."),
-		sweeps:             newCounter("sweeps_total", "Passes that removed dead entries."),
-		extensions:         newCounter("extensions_total", "Extensions of a codebook that this node has trained."),
-		evictions:          newCounter("evictions_total", "Times that the lists of a codebook were discarded for lack of memory."),
+		searches:       newCounter("searches_total", "Searches that the lists answered."),
+		exactFallbacks: newCounter("exact_fallbacks_total", "Searches that were scanned exactly although they allowed the index."),
+		codedSearches:  newCounter("coded_searches_total", "Searches that scanned only the entries with the codes of their filters' values."),
+		probes:         newCounter("probes_total", "Lists that searches scanned."),
+		scannedRows:    newCounter("scanned_rows_total", "Entries whose distance searches estimated."),
+		rejectedRows:   newCounter("rejected_rows_total", "Rows that searches read in the order of the lists, and that their filters or full groups rejected."),
+		rescoredRows:   newCounter("rescored_rows_total", "Rows whose exact distance searches computed."),
+		readaheadRows:  newCounter("readahead_rows_total", "Rescored rows that were requested from the disk in batches, because many vectors were not in memory."),
+		loadedRows:     newCounter("loaded_rows_total", "Entries read from index files."),
+		reassignedRows: newCounter("reassigned_rows_total", "Stored rows that were encoded because no index file had their entry."),
+		sweeps:         newCounter("sweeps_total", "Passes that removed dead entries."),
+		extensions:     newCounter("extensions_total", "Extensions of a codebook that this node has trained."),
+		evictions:      newCounter("evictions_total", "Times that the lists of a codebook were discarded for lack of memory."),
 	}
 }

@@ -131,7 +131,7 @@ func (c *Collection) GetMemoryUse() (servingByteCount, rebuildByteCount int64) {
 
 func (g *codebookLists) getByteCount() int64 {
 	layers := g.getLayers()
-	return layers.lists.GetByteCount() + layers.codebook.GetByteCount() + layers.termCodes.getByteCount() + recentRowSize*layers.recentRowCount.Load()
+	return layers.lists.GetByteCount() + layers.codebook.GetByteCount() + g.getCodedColumns().getByteCount() + recentRowSize*layers.recentRowCount.Load()
 }
 
 // chooseEviction returns the largest of the node's list sets that do not serve, or else of all. It must have one.

@@ -127,6 +127,8 @@ func (l *layerSet) moveRow(encoder *rowEncoder, slot postings.Slot, row replica.
 	added.List, added.Entry = encoder.encodeVector(l.collection.space.Type, row.GetStoredVector()), encoder.entry
 	l.collection.metrics.reassignedRows.Inc()
 	if isMoved = l.codebook.GetLayer(added.List) > maxKeptLayer; isMoved {
+		defer l.rowWriters.BeginRead().EndRead()
+		added.Codes = l.getCodedColumns().computeCodes(row.GetKey(), row.GetAttributes())
 		l.lists.AddDuplicate(slot, &added)
 	}
 	return isMoved

@@ -29,7 +29,8 @@ const (
 
 // Search is one use of the lists. It must begin before its views are acquired.
 type Search struct {
-	layers *layerSet
+	layers       *layerSet
+	codedColumns codedColumnSet
 	// searchEpoch is that of the lists, and nil after End.
 	searchEpoch *epoch.Epoch
 	// loadEpoch is that of codebookLists.viewLoaders, and nil after FinishViews.
@@ -88,11 +89,13 @@ func (c *Collection) BeginSearch(targetRecall float64, runBlocking func(func()))
 	for g := c.serving.Load(); g != nil && metadata != nil && targetRecall <= maxTargetRecall; g = c.serving.Load() {
 		if searchEpoch := g.getLists().BeginSearch(); searchEpoch != nil {
 			loadEpoch := g.viewLoaders.BeginRead()
+			// A column may lack codes in the layers that preceded its fill.
+			columns := g.getCodedColumns()
 			layers := g.getLayers()
 			buffers := layers.searchers.Get()
 			buffers.runBlocking = runBlocking
 			return &Search{
-				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, metadata: metadata, isCovered: true,
+				layers: layers, codedColumns: columns, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, metadata: metadata, isCovered: true,
 			}
 		}
 	}

@@ -146,6 +146,9 @@ func (s *Shard) addRebuiltRowsLocked(ctx context.Context, g *codebookLists, view
 		}
 	}
 	rows, workers := backlog{start: m.lastCovered.Load(), end: view.Applied()}, s.collection.getBuildWorkers(s.collection.buildSlots)
+	if rows.start < rows.end {
+		m.lastStoredPosition.Store(rows.end)
+	}
 	for rows.start < rows.end {
 		if m.loadNextFile(ctx, view, &rows); rows.start == rows.fileEnd {
 			continue

@@ -45,6 +45,8 @@ type shardPostings struct {
 	// Every row that is live in a view with an applied position from firstCovered to lastCovered has an entry.
 	// No later row has one. firstCovered is incomplete until the stored rows are added.
 	firstCovered, lastCovered atomic.Uint64
+	// lastStoredPosition bounds the rows that have been added without codes since the shardPostings was complete.
+	lastStoredPosition atomic.Uint64
 	// isReceiving is set once the shard adds its arriving rows. The shard's mutex guards it.
 	isReceiving bool
 	// referenceCount counts the shard and a background build.
@@ -78,7 +80,7 @@ func (m *shardPostings) addRecord(firstPosition uint64, committed record.Record)
 	defer writer.endWrite()
 	for _, row := range committed.Rows() {
 		if position++; position > lastCovered && !row.Deleted {
-			writer.encodeRow(postings.Row{Position: position}, row.Vector)
+			writer.encodeRow(postings.Row{Position: position, Codes: writer.columns.computeCodes(row.Key, row.Attributes)}, row.Vector)
 		}
 	}
 	m.lastCovered.Store(max(position, lastCovered))

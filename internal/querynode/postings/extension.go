@@ -166,7 +166,6 @@ func (l *Lists) FinishSettling(ctx context.Context, workers parallel.Workers) er
 		return err
 	}
 	clear(l.listsWithDuplicates)
-	l.placementVersion.Add(1)
 	l.settledLayerCount.Store(0)
 	l.releaseFreeMemory()
 	return nil

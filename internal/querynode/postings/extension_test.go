@@ -43,7 +43,7 @@ func (m *model) moveRows(rows []postings.ListedRow, isReplaced bool) (moved []po
 			continue
 		}
 		if list := encoder.EncodeRow(vector.AsFloats(row.GetStoredVector()), entry); isReplaced || list != listed.List {
-			m.lists.AddDuplicate(listed.Slot, &postings.Row{Position: listed.Position, List: list, Entry: entry})
+			m.lists.AddDuplicate(listed.Slot, &postings.Row{Position: listed.Position, List: list, Entry: entry, Codes: m.computeCodes(row.GetAttributes())})
 			moved = append(moved, listed)
 		}
 	}
@@ -198,7 +198,9 @@ func TestSearchesMatchTheModelWhileExtensionsChange(t *testing.T) {
 				m.random.Shuffle(len(rows), func(left, right int) { rows[left], rows[right] = rows[right], rows[left] })
 				moved := m.moveRows(rows[:2*len(rows)/3], false)
 				require.NoError(t, m.lists.RemoveRows(t.Context(), moved[:len(moved)/2], parallel.Workers{}))
-				m.writeRows(0)
+				if m.writeRows(0); m.codeColumn == nil {
+					m.replaceCodeColumn()
+				}
 				m.runSweepStep()
 				m.encodeGroups()
 				m.checkSearches()

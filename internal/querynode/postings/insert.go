@@ -44,18 +44,22 @@ func (l *Lists) Add(slot Slot, row *Row) { l.addRow(slot, row, &l.locator) }
 func (l *Lists) addRow(slot Slot, row *Row, locator *locator) {
 	first, second := l.codebook.SplitEntry(row.List, row.Entry)
 	added := newReference(slot, row.Position)
-	if isMember := l.addFirstEntry(added, &first, locator); !isMember && l.layout.linkSize > 0 {
+	isMember, groupEntry := l.addFirstEntry(added, &first, row.Codes, locator)
+	l.updateSecondGroupEntry(groupEntry, func(entry listedEntry) { l.addRowCodes(entry, row.Codes) })
+	if !isMember && l.layout.linkSize > 0 {
 		target := l.getList(second.List)
 		target.mutex.Lock()
 		defer target.mutex.Unlock()
 		at := l.appendEntry(target, added, &second, 0)
+		l.addRowCodes(target.getEntry(at.getIndex()), row.Codes)
 		if locator.setLocation(added, true, at); locator == nil {
 			target.state.Load().markDuplicate(at.getIndex())
 		}
 	}
 }
 
-func (l *Lists) addFirstEntry(row reference, entry *ivf.ListEntry, locator *locator) (isMember bool) {
+// addFirstEntry returns the second entry of the row's group, if that may lack one of codes.
+func (l *Lists) addFirstEntry(row reference, entry *ivf.ListEntry, codes RowCodes, locator *locator) (isMember bool, second secondGroupEntry) {
 	target, buffers := l.getList(entry.List), l.buffers.Get().(*entryBuffers)
 	defer l.buffers.Put(buffers)
 	target.mutex.Lock()
@@ -73,7 +77,10 @@ func (l *Lists) addFirstEntry(row reference, entry *ivf.ListEntry, locator *loca
 	if locator == nil {
 		target.state.Load().markDuplicate(index)
 	}
-	return isMember
+	if l.addRowCodes(target.getEntry(index), codes) && isMember {
+		second = l.findSecondGroupEntry(target.getEntry(index))
+	}
+	return isMember, second
 }
 
 // findNearDuplicate returns the index of the newest group that entry can join, or else of the nearest row that it can form one with, or -1.
@@ -153,7 +160,7 @@ func (l *Lists) joinGroup(target *list, index int, added member, separation floa
 	case second == noLocation:
 		// A row that is written again with the same vector forms a pair until the next sweep.
 		if l.readEntry(state, index, entry); memberCount > 2 || added != newMember(added.row, entry) {
-			l.addSecondGroupEntry(id, entry, buffers)
+			l.addSecondGroupEntry(id, entry, listedEntry{target, state, index}, buffers)
 		}
 	case isWider:
 		l.widenSecondEntry(g, second.getList())
@@ -161,12 +168,14 @@ func (l *Lists) joinGroup(target *list, index int, added member, separation floa
 }
 
 // addSecondGroupEntry gives a group an entry in a second list, because a search that misses a group can miss all its neighbors. The caller holds
-// the mutex of the first list, so it does not wait for the second, and leaves the entry to the group's next member.
-func (l *Lists) addSecondGroupEntry(id groupID, first *ivf.ListEntry, buffers *entryBuffers) {
+// the mutex of the first list, so it does not wait for the second, and leaves the entry to the group's next member. source has the codes.
+func (l *Lists) addSecondGroupEntry(id groupID, first *ivf.ListEntry, source listedEntry, buffers *entryBuffers) {
 	g, second := l.groups.getGroup(id), buffers.encoder.DeriveSecondEntry(first, buffers.derived)
 	if target := l.getList(second.List); target.mutex.TryLock() {
 		defer target.mutex.Unlock()
-		g.second.Store(uint64(l.appendEntry(target, newGroupReference(id, true), &second, g.getEntryRadius())))
+		at := l.appendEntry(target, newGroupReference(id, true), &second, g.getEntryRadius())
+		l.copyEntryCodes(source, target.getEntry(at.getIndex()))
+		g.second.Store(uint64(at))
 	}
 }
 
@@ -205,6 +214,9 @@ func (l *Lists) writeEntry(state *listState, named reference, entry *ivf.ListEnt
 			state.pages = append(state.inlinePages[:0], previous.pages...)
 		}
 		state.driftedBlocks.Store(previous.driftedBlocks.Load())
+		for column := range state.codes {
+			state.codes[column].Store(previous.codes[column].Load())
+		}
 		if duplicates := previous.duplicates.loadElements(); len(duplicates) > 0 {
 			state.duplicates.storeElements(duplicates)
 		}

@@ -6,6 +6,7 @@
 package postings
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -51,6 +52,8 @@ type Row struct {
 	Position uint64
 	List     uint32
 	Entry    []byte
+	// Codes may only have elements for open columns.
+	Codes RowCodes
 }
 
 // list is one inverted list. Readers take no lock: they load the state, then its entry count.
@@ -83,6 +86,8 @@ type listState struct {
 	outliers outlierRange
 	// inlinePages backs the pages of a short list, which saves a scan one cache miss.
 	inlinePages [4]page
+	// codes is indexed by CodeColumn.index.
+	codes [MaxCodeColumnCount]atomic.Pointer[codeTable]
 }
 
 // Lists is safe for concurrent use, except that the calls which remove entries must be serial.
@@ -99,12 +104,13 @@ type Lists struct {
 
 // storage is what the Lists of one base share.
 type storage struct {
-	layout    pageLayout
-	baseLists []list
-	arena     arena
-	readers   epoch.Readers
-	locator   locator
-	outliers  outlierTable
+	layout      pageLayout
+	baseLists   []list
+	arena       arena
+	readers     epoch.Readers
+	locator     locator
+	outliers    outlierTable
+	codeColumns [MaxCodeColumnCount]atomic.Pointer[CodeColumn]
 	// entryCount and rowCount include dead rows.
 	entryCount, rowCount atomic.Int64
 	// distinctCount counts the groups, and the rows outside any group.
@@ -124,9 +130,7 @@ type storage struct {
 	// settledLayerCount is 0 if the lists are settled. Otherwise every row is where that many layers, or more, put it.
 	settledLayerCount atomic.Int32
 	// settlingID counts the times that the lists have become unsettled.
-	settlingID atomic.Uint64
-	// placementVersion counts the times that they have been settled, and the allocations of slots.
-	placementVersion                           atomic.Uint64
+	settlingID                                 atomic.Uint64
 	listSetMutex                               sync.Mutex
 	listsWithDuplicates, listsWithStaleEntries map[*list]bool
 
@@ -201,6 +205,9 @@ func (l *Lists) Close() {
 // called on the result. It returns nil after Close.
 func (l *Lists) BeginSearch() *epoch.Epoch { return l.readers.BeginRead() }
 
+// WaitForSearches returns nil once the searches that are running have ended, or the error of ctx.
+func (l *Lists) WaitForSearches(ctx context.Context) error { return l.readers.WaitForReaders(ctx) }
+
 // AssertSearching panics unless search is a running result of BeginSearch.
 func (l *Lists) AssertSearching(search *epoch.Epoch) {
 	l.readers.AssertReading(search)
@@ -231,7 +238,6 @@ var errNoFreeSlot = errors.New("all slots of the inverted lists are in use until
 
 // AllocateSlot returns a slot without entries.
 func (l *Lists) AllocateSlot() (Slot, error) {
-	l.placementVersion.Add(1)
 	l.slotMutex.Lock()
 	defer l.slotMutex.Unlock()
 	if last := len(l.freeSlots) - 1; last >= 0 {

@@ -55,6 +55,8 @@ type model struct {
 	shards       [modelShardCount]modelShard
 	sweep        *postings.Sweep
 	groupEncoder *postings.GroupEncoder
+	// codeColumn is nil until replaceCodeColumn.
+	codeColumn *postings.CodeColumn
 	// replicaMutex is held by acquireViews and applyRows, which may be concurrent.
 	replicaMutex sync.Mutex
 	// isUnsettled is set while a result may depend on the history of the lists.
@@ -114,7 +116,7 @@ func (m *model) drawVector() []float32 {
 func (m *model) addEntry(lists *postings.Lists, slot postings.Slot, position uint64, row record.Row) {
 	entry := make([]byte, m.codebook.EntrySize())
 	list := m.codebook.NewEncoder().EncodeRow(vector.AsFloats(row.Vector), entry)
-	lists.Add(slot, &postings.Row{Position: position, List: list, Entry: entry})
+	lists.Add(slot, &postings.Row{Position: position, List: list, Entry: entry, Codes: m.computeCodes(row.Attributes)})
 }
 
 func (m *model) addLiveRows(lists *postings.Lists, slot postings.Slot, s *modelShard) {
@@ -282,7 +284,9 @@ func (m *model) checkSearches() (approximateCount int) {
 	views, slots := m.acquireViews()
 	defer replica.ReleaseAll(views)
 	var sources replica.SourceList
-	sources.Reset(views)
+	if sources.Reset(views); m.codeColumn != nil {
+		m.checkCodes(slots)
+	}
 	for range 20 {
 		query := postings.Query{Vector: m.drawVector(), TopK: []int{1, 10, 200}[m.random.IntN(3)], TargetRecall: []float64{0.01, 0.9}[m.random.IntN(2)]}
 		query.HitShare = []float64{0, 0.1}[m.random.IntN(2)]
@@ -352,7 +356,9 @@ func TestSearchesMatchTheModel(t *testing.T) {
 				default:
 					m.runSweepStep()
 				}
-				if step%15 == 14 {
+				if step%50 == 20 {
+					m.replaceCodeColumn()
+				} else if step%15 == 14 {
 					approximateCount += m.checkSearches()
 				}
 			}

@@ -210,17 +210,26 @@ func (r *listRewrite) replaceState(removed []storedRow) {
 		default:
 			r.copyGroup(named.getGroupID(), index, memberIndexes)
 		}
-		if !r.resetsLocations && r.previous.isDuplicate(index) && int(r.next.entryCount.Load()) > nextIndex {
+		if int(r.next.entryCount.Load()) == nextIndex {
+			continue
+		}
+		l.copyEntryCodes(r.getPreviousEntry(index), listedEntry{target, r.next, nextIndex})
+		if !r.resetsLocations && r.previous.isDuplicate(index) {
 			r.next.markDuplicate(nextIndex)
 		}
 	}
 	target.state.Store(r.next)
+	l.discountCodes(r.previous)
 	l.recordDriftedBlocks(target, r.previous.driftedBlocks.Load(), r.next.driftedBlocks.Load())
 	if r.next.outliers != r.previous.outliers {
 		l.outliers.setRange(target, r.next.outliers)
 	}
 	l.entryCount.Add(int64(int(r.next.entryCount.Load()) - entryCount))
 	r.replacedPages = r.previous.pages
+}
+
+func (r *listRewrite) getPreviousEntry(index int) listedEntry {
+	return listedEntry{r.target, r.previous, index}
 }
 
 func (r *listRewrite) writeEntry(named reference, entry *ivf.ListEntry, radius ivf.GroupRadius) location {
@@ -275,7 +284,7 @@ func (r *listRewrite) copyGroup(id groupID, index int, removedIndexes []int) {
 	if len(members) == 0 || successor != nil {
 		r.discardSecondEntry(g)
 	}
-	if len(members) == 0 || len(members) == 1 && successor != nil && r.dissolveGroup(id, successor) {
+	if len(members) == 0 || len(members) == 1 && successor != nil && r.dissolveGroup(id, index, successor) {
 		r.dissolvedIDs = append(r.dissolvedIDs, id)
 		return
 	}
@@ -283,7 +292,7 @@ func (r *listRewrite) copyGroup(id groupID, index int, removedIndexes []int) {
 		// An earlier member's vector may have been unavailable. The group then stays an orphan, because only the first member's removal is noticed.
 		successor.first.Link = entry.Link
 		entry, g.isOrphan = &successor.first, successor.row != members[0].row
-		l.addSecondGroupEntry(id, entry, r.buffers)
+		l.addSecondGroupEntry(id, entry, r.getPreviousEntry(index), r.buffers)
 	}
 	if g.isOrphan {
 		l.hasOrphans.Store(true)
@@ -295,7 +304,7 @@ func (r *listRewrite) copyGroup(id groupID, index int, removedIndexes []int) {
 }
 
 // dissolveGroup gives the last member of a group its own entries, unless it belongs in another list, or its second list is locked.
-func (r *listRewrite) dissolveGroup(id groupID, last *representative) (isDissolved bool) {
+func (r *listRewrite) dissolveGroup(id groupID, index int, last *representative) (isDissolved bool) {
 	l := r.lists
 	if !last.isOwnList {
 		return false
@@ -305,7 +314,9 @@ func (r *listRewrite) dissolveGroup(id groupID, last *representative) (isDissolv
 		if !second.mutex.TryLock() {
 			return false
 		}
-		l.locator.setLocation(last.row, true, l.appendEntry(second, last.row, &last.second, 0))
+		at := l.appendEntry(second, last.row, &last.second, 0)
+		l.locator.setLocation(last.row, true, at)
+		l.copyEntryCodes(r.getPreviousEntry(index), second.getEntry(at.getIndex()))
 		second.mutex.Unlock()
 	}
 	r.moveRow(last.row, false, packGroup(id), l.locator.packLocation(r.writeEntry(last.row, &last.first, 0)))

@@ -86,7 +86,7 @@ func (s *listScanner) startQuery(query *Query) {
 	s.clearBlocks()
 	s.blockChoice = allBlocks
 	s.selection, s.scannedRowCount, s.minRetentionLimit, s.blockCountLimit = query.Selection, 0, infinity, s.maxBlockCount
-	if s.selection != nil && (s.selection.isAll || !s.lists.canLocateRows()) {
+	if s.selection != nil && s.selection.codes.column == nil && (s.selection.isAll || !s.lists.canLocateRows()) {
 		s.selection.isAll, s.selection = true, nil
 	}
 	if query.Extent != nil {
@@ -143,8 +143,8 @@ func (s *listScanner) scanLists(ctx context.Context, probeCount int, yieldCore f
 				group[count], ranks[count], count = pending[0], uint32(s.probeCount), count+1
 			}
 		}
-		if s.loadLists(group[:count]); s.selection != nil && s.selection.codes != nil {
-			s.prefetchSink += s.selection.codes.prefetchLists(group[:count])
+		if s.loadLists(group[:count]); s.selection != nil {
+			s.prefetchSink += s.selection.codes.prefetchLists(s.loadedLists[:count])
 		}
 		s.runs, s.runStarts = s.runs[:0], s.runStarts[:0]
 		for index, list := range group[:count] {

@@ -20,10 +20,8 @@ type Selection struct {
 	// isGroupSelected has a bit for each of groupIDs.
 	isGroupSelected []uint64
 	groupIDs        []groupID
-	// codes is nil, or selects the entries of codedLists whose codes are 1 in acceptedCodes.
-	codes         *EntryCodes
-	codedLists    []uint64
-	acceptedCodes acceptedCodes
+	// codes replaces the fields above if it has a column.
+	codes codeSelection
 }
 
 // selectedEntry has the generation and the index of a location. previous is as an element of Selection.heads.
@@ -42,7 +40,7 @@ func (s *Searcher) StartSelection() *Selection {
 		selection.isGroupSelected[id/64] = 0
 	}
 	selection.entries, selection.groupIDs = selection.entries[:0], selection.groupIDs[:0]
-	selection.isAll, selection.codes, selection.codedLists = !lists.canLocateRows(), nil, nil
+	selection.isAll, selection.codes.column = !lists.canLocateRows(), nil
 	if selection.settlingID = 0; lists.settledLayerCount.Load() > 0 {
 		selection.settlingID = lists.settlingID.Load()
 	}
@@ -118,23 +116,16 @@ func convertBool(value bool) int {
 	return 0
 }
 
-// AddCodes selects the entries with one of accepted, which are in the lists with a bit in bitmap. It may be called once.
-func (s *Selection) AddCodes(codes *EntryCodes, accepted CodeSet, bitmap []uint64) {
-	s.acceptedCodes.assignSet(accepted)
-	s.codes, s.codedLists = codes, bitmap
-}
-
 func (s *Selection) hasDuplicates(list uint32) bool {
 	return s.settlingID > 0 && s.lists.getList(list).settlingID.Load() >= s.settlingID
 }
 
-func (s *Selection) hasCodedList(list uint32) bool {
-	return s.codes != nil && s.codedLists[list/64]>>(list%64)&1 != 0
-}
-
 // HasList reports whether a search must scan list.
 func (s *Selection) HasList(list uint32) bool {
-	return s.isAll || s.heads[list] != 0 || s.hasCodedList(list) || s.hasDuplicates(list)
+	if s.codes.column != nil {
+		return s.codes.hasList(list)
+	}
+	return s.isAll || s.heads[list] != 0 || s.hasDuplicates(list)
 }
 
 // IsAll reports whether the selection is everything, whichever rows are added.
@@ -142,6 +133,10 @@ func (s *Selection) IsAll() bool { return s.isAll }
 
 // restrictMasks takes a word for each page of list, and clears the bits of the entries that are not selected.
 func (s *Selection) restrictMasks(list uint32, state *listState, masks []uint64) {
+	if s.codes.column != nil {
+		s.codes.restrictMasks(state, masks)
+		return
+	}
 	generation, duplicates := state.generation, state.duplicates.loadElements()
 	if !s.hasDuplicates(list) {
 		duplicates = nil
@@ -153,9 +148,6 @@ func (s *Selection) restrictMasks(list uint32, state *listState, masks []uint64)
 	// The locator keeps only the low bits of an index, so the selection repeats after period pages.
 	period := 1 << s.lists.locator.indexBitCount / pageRowCount
 	selected := slices.Grow(buffer[:0], min(len(masks), period))[:min(len(masks), period)]
-	if s.hasCodedList(list) && !s.codes.selectEntries(list, generation, &s.acceptedCodes, selected) {
-		return
-	}
 	for next := s.heads[list]; next != 0; next = s.entries[next-1].previous {
 		at := location(s.entries[next-1].location)
 		if at.getGeneration() != uint8(generation%2) {

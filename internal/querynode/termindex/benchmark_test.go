@@ -118,7 +118,7 @@ func BenchmarkPhotos(b *testing.B) {
 			})
 		}
 		measureRead("lookup", func(*Matches) {})
-		measureRead("visit", func(m *Matches) { m.VisitRows(nil, func([]RowID) bool { return true }) })
+		measureRead("visit", func(m *Matches) { m.VisitRows(func([]RowID) bool { return true }) })
 		measureRead("page", func(m *Matches) {
 			for shardIndex, end := range applied {
 				m.AppendRows(make([]RowID, 0, 4), NewRowID(uint32(shardIndex), 0), NewRowID(uint32(shardIndex), end), 4)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -182,9 +181,7 @@ func (c *Collection) addColumn(key termquery.Column, useTime int64, segments []a
 	if target := current.byKey[key]; target != nil || len(current.all) >= MaxColumnCount && key.Kind != termquery.KindWords || c.ctx.Err() != nil {
 		return target
 	}
-	// The name may alias a large expression.
-	key.Name = strings.Clone(key.Name)
-	target := newColumn(c, key, useTime, segments)
+	target := newColumn(c, key.Clone(), useTime, segments)
 	c.setColumnsLocked(append(slices.Clone(current.all), target))
 	target.builds.request()
 	c.sharing.request()

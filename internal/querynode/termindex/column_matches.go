@@ -113,12 +113,8 @@ func (m *columnMatches) getRecentRows(scratch *scratch) []RowID {
 
 func (m *columnMatches) appendRows(rows []RowID, w window, isOrdered bool, scratch *scratch) []RowID {
 	previousCount := len(rows)
-	if w.floors != nil {
-		rows = m.appendRowsAboveFloors(rows, w, scratch)
-	} else {
-		for segmentIndex := range m.selections {
-			rows = m.appendSegmentRows(rows, segmentIndex, w.after, w.last, scratch)
-		}
+	for segmentIndex := range m.selections {
+		rows = m.appendSegmentRows(rows, segmentIndex, w.after, w.last, scratch)
 	}
 	rows = append(rows, clipRowIDs(m.getRecentRows(scratch), w.after, w.last)...)
 	if isOrdered {
@@ -134,26 +130,6 @@ func (m *columnMatches) appendSegmentRows(rows []RowID, segmentIndex int, after,
 	}
 	scratch.rowNumbers, selections = termfile.AppendCommonRows(selections, scratch.rowNumbers[:0], s.findRowAfter(after), s.findRowAfter(last), &scratch.Scratch)
 	return s.appendRowIDs(rows, scratch.filterRowNumbers(selections), m.applied)
-}
-
-// appendRowsAboveFloors reads a segment with few matches at once, and any other by its routes that end above their floors.
-func (m *columnMatches) appendRowsAboveFloors(rows []RowID, w window, scratch *scratch) []RowID {
-	const postingsPerRoute = 32
-	isRead := make([]bool, len(m.selections))
-	for shardIndex := w.after.GetShardIndex(); shardIndex <= w.last.GetShardIndex(); shardIndex++ {
-		routes, floor := &m.routes.shards[shardIndex], w.floors[shardIndex]
-		for end := routes.endIndex; end > routes.firstIndex && m.routes.routes[end-1].end > floor; end-- {
-			switch r := &m.routes.routes[end-1]; {
-			case isRead[r.segmentIndex]:
-			case m.selections[r.segmentIndex][0].GetCount() <= postingsPerRoute*len(m.layout.segments[r.segmentIndex].states):
-				rows, isRead[r.segmentIndex] = m.appendSegmentRows(rows, int(r.segmentIndex), w.after, w.last, scratch), true
-			default:
-				after, last := NewRowID(shardIndex, max(r.start, floor)), NewRowID(shardIndex, r.end)
-				rows = m.appendSegmentRows(rows, int(r.segmentIndex), max(after, w.after), min(last, w.last), scratch)
-			}
-		}
-	}
-	return rows
 }
 
 func getApplied(applied []uint64, shardIndex uint32) uint64 {
@@ -202,15 +178,15 @@ func (s *segment) appendRunRowIDs(rows []RowID, run *termfile.Run, end uint64, r
 }
 
 // findRowNumber takes a position of r.
-func (m *columnMatches) findRowNumber(r *route, position uint64) (row uint32, isFound bool) {
+func (l *layout) findRowNumber(r *route, position uint64) (row uint32, isFound bool) {
 	if r.isDense {
 		return r.firstRow + uint32(position-r.start-1), true
 	}
-	return m.findSparseRowNumber(r, position)
+	return l.findSparseRowNumber(r, position)
 }
 
-func (m *columnMatches) findSparseRowNumber(r *route, position uint64) (row uint32, isFound bool) {
-	s := m.layout.segments[r.segmentIndex].segment
+func (l *layout) findSparseRowNumber(r *route, position uint64) (row uint32, isFound bool) {
+	s := l.segments[r.segmentIndex].segment
 	return s.FindRow(&s.GetRuns()[r.runIndex], position)
 }
 
@@ -227,7 +203,7 @@ func (m *columnMatches) filterRows(rows []RowID, scratch *scratch) []RowID {
 		}
 		scratch.rowNumbers = scratch.rowNumbers[:0]
 		for last := NewRowID(rows[0].GetShardIndex(), r.end); len(rows) > 0 && rows[0] <= last; rows = rows[1:] {
-			if row, isFound := m.findRowNumber(r, rows[0].GetPosition()); isFound {
+			if row, isFound := m.layout.findRowNumber(r, rows[0].GetPosition()); isFound {
 				scratch.rowNumbers = append(scratch.rowNumbers, row)
 			}
 		}
@@ -255,7 +231,7 @@ func (m *columnMatches) testRows(rows []RowID, candidates uint64) (selected uint
 		index := bits.TrailingZeros64(candidates) % maxTestedRowCount
 		if r := m.routes.findRouteFrom(routeIndexes[index], rows[index]); r == nil {
 			selected |= uint64(convertBool(m.containsRecentRow(rows[index]))) << index
-		} else if row, isFound := m.findRowNumber(r, rows[index].GetPosition()); isFound {
+		} else if row, isFound := m.layout.findRowNumber(r, rows[index].GetPosition()); isFound {
 			rowNumbers[count], segmentIndexes[count], indexes[count] = row, r.segmentIndex, uint8(index)
 			count++
 		}

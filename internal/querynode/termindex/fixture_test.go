@@ -302,15 +302,13 @@ func (r *read) evaluateFilter(t testing.TB, compiled *filter.Filter) (liveRows [
 
 // lookupResult holds the results of every way to read a lookup.
 type lookupResult struct {
-	listed, paged, visited, aboveFloors []RowID
-	floors                              []uint64
-	isMasked                            [2]map[RowID]bool
+	listed, paged, visited []RowID
+	isMasked               [2]map[RowID]bool
 }
 
 func readMatches(m *Matches, liveRows []RowID, random *rand.Rand) (result lookupResult) {
 	result.listed = m.AppendRows(nil, 0, MaxRowID, math.MaxInt)
 	for shardIndex, applied := range m.applied {
-		result.floors = append(result.floors, random.Uint64N(applied+1))
 		for after, pageSize := NewRowID(uint32(shardIndex), 0), 1+random.IntN(200); ; after = result.paged[len(result.paged)-1] {
 			previousCount := len(result.paged)
 			if result.paged = m.AppendRows(result.paged, after, NewRowID(uint32(shardIndex), applied), pageSize); len(result.paged) < previousCount+pageSize {
@@ -318,13 +316,11 @@ func readMatches(m *Matches, liveRows []RowID, random *rand.Rand) (result lookup
 			}
 		}
 	}
-	for floors, visited := range map[*[]uint64]*[]RowID{new([]uint64): &result.visited, &result.floors: &result.aboveFloors} {
-		m.VisitRows(*floors, func(rows []RowID) bool {
-			*visited = append(*visited, rows...)
-			return true
-		})
-		slices.Sort(*visited)
-	}
+	m.VisitRows(func(rows []RowID) bool {
+		result.visited = append(result.visited, rows...)
+		return true
+	})
+	slices.Sort(result.visited)
 	liveRows = slices.Clone(liveRows)
 	random.Shuffle(len(liveRows), func(left, right int) { liveRows[left], liveRows[right] = liveRows[right], liveRows[left] })
 	for maskIndex, testCount := range []int{0, math.MaxInt32} {
@@ -358,8 +354,6 @@ func (f *fixture) checkFilter(r *read, compiled *filter.Filter, random *rand.Ran
 	require.LessOrEqual(t, int64(len(result.listed)), m.GetMaxCount(), expression)
 	require.True(t, slices.Equal(result.listed, result.paged), expression)
 	require.True(t, slices.Equal(result.listed, result.visited), expression)
-	expectedAboveFloors := slices.DeleteFunc(result.visited, func(row RowID) bool { return row.GetPosition() <= result.floors[row.GetShardIndex()] })
-	require.True(t, slices.Equal(expectedAboveFloors, result.aboveFloors), expression)
 	for _, row := range liveRows {
 		_, isListed := slices.BinarySearch(result.listed, row)
 		isUncovered := slices.ContainsFunc(m.GetUncoveredRanges(), func(r Range) bool {

@@ -55,7 +55,7 @@ func (m *Matches) BuildMask(visit func([]RowID) bool) *Mask {
 	bitCount := min(positionCount, uint64(m.EstimateCount()+windowRowCount/16)*foldedBitsPerRow)
 	b.words = resizeZeroed(b.words, 1<<bits.Len64(bitCount/64))
 	b.isFolded = positionCount >= 64*uint64(len(b.words))
-	m.VisitRows(nil, func(rows []RowID) bool {
+	m.VisitRows(func(rows []RowID) bool {
 		for _, row := range rows {
 			word, shift := b.locateRow(row)
 			*word |= 1 << shift

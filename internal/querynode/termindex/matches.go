@@ -24,9 +24,16 @@ type Matches struct {
 	// layouts[i] is a retained layout of columns[i].
 	columns []*column
 	layouts []*layout
+	// shares has the estimated share of the rows that each lookup of the selector selects, together with the others of its column.
+	shares []lookupShare
 
 	mutex sync.Mutex
 	masks []*Mask
+}
+
+type lookupShare struct {
+	lookup *termquery.Selector
+	share  float64
 }
 
 // Lookup returns the rows that selector selects, which must not be nil. applied is indexed by shard, and holds View.Applied of
@@ -89,6 +96,7 @@ func (m *Matches) bindLookups(c *Collection, lookups []*termquery.Selector, scra
 	if matches.selectRows(lookups, scratch); len(matches.uncovered) > 0 {
 		target.builds.request()
 	}
+	m.shares = append(m.shares, lookupShare{lookups[0], matches.getShare()})
 	return matches
 }
 
@@ -154,6 +162,14 @@ func (m *Matches) GetUncoveredRanges() []Range { return m.root.getStatistics().u
 // EstimateCount returns about the number of rows of AppendRows. It assumes that the operands of the selector are independent.
 func (m *Matches) EstimateCount() int64 { return int64(math.Round(m.root.getStatistics().estimate)) }
 
+// EstimateShare returns about the share of the rows that lookup selects, which is a node of the selector, or 1 if that is not known.
+func (m *Matches) EstimateShare(lookup *termquery.Selector) float64 {
+	if index := slices.IndexFunc(m.shares, func(other lookupShare) bool { return other.lookup == lookup }); index >= 0 {
+		return m.shares[index].share
+	}
+	return 1
+}
+
 // GetMaxCount returns an upper bound on the rows of AppendRows.
 func (m *Matches) GetMaxCount() int64 { return m.root.getStatistics().maxCount }
 
@@ -173,9 +189,9 @@ func (m *Matches) AppendRows(rows []RowID, after, last RowID, maxCount int) []Ro
 }
 
 // VisitRows passes the rows of AppendRows to visit, in batches and in no order, until it returns false. visit may modify a batch,
-// but must not keep it. If floors is not nil it is indexed like applied, and only the positions above it are visited.
-func (m *Matches) VisitRows(floors []uint64, visit func([]RowID) bool) {
-	m.visitWindows(window{last: MaxRowID, floors: floors}, math.MaxInt, false, visit)
+// but must not keep it.
+func (m *Matches) VisitRows(visit func([]RowID) bool) {
+	m.visitWindows(window{last: MaxRowID}, math.MaxInt, false, visit)
 }
 
 // visitWindows lists consecutive parts of whole. The first is expected to have expectedCount rows, and each next one twice as many.
@@ -194,7 +210,7 @@ func (m *Matches) visitWindows(whole window, expectedCount int, isOrdered bool, 
 		}
 		scratch.windowRows = scratch.windowRows[:0]
 		m.guardReads(func() { scratch.windowRows = m.root.appendRows(scratch.windowRows, part, isOrdered, scratch) })
-		if rows := m.removeUnreadRows(scratch.windowRows, whole.floors); len(rows) > 0 && !visit(rows) {
+		if rows := m.removeUncoveredRows(scratch.windowRows); len(rows) > 0 && !visit(rows) {
 			return
 		}
 		whole.after = part.last
@@ -203,12 +219,9 @@ func (m *Matches) visitWindows(whole window, expectedCount int, isOrdered bool, 
 
 // findFirstPart returns the start of whole that has positionCount positions of the views.
 func (m *Matches) findFirstPart(whole window, positionCount uint64) window {
-	part, position := window{floors: whole.floors}, whole.after.GetPosition()
+	part, position := window{}, whole.after.GetPosition()
 	endShard := min(uint32(len(m.applied)), whole.last.GetShardIndex()+1)
 	for shardIndex := whole.after.GetShardIndex(); shardIndex < endShard && positionCount > 0; shardIndex, position = shardIndex+1, 0 {
-		if whole.floors != nil {
-			position = max(position, whole.floors[shardIndex])
-		}
 		if position >= m.applied[shardIndex] {
 			continue
 		} else if part.last == 0 {
@@ -220,11 +233,7 @@ func (m *Matches) findFirstPart(whole window, positionCount uint64) window {
 	return part
 }
 
-// removeUnreadRows removes the rows that are at or below their floors, or uncovered.
-func (m *Matches) removeUnreadRows(rows []RowID, floors []uint64) []RowID {
-	if floors != nil {
-		rows = slices.DeleteFunc(rows, func(row RowID) bool { return row.GetPosition() <= floors[row.GetShardIndex()] })
-	}
+func (m *Matches) removeUncoveredRows(rows []RowID) []RowID {
 	if root := m.root.getStatistics(); len(root.uncovered) > 0 {
 		rows = slices.DeleteFunc(rows, root.isUncovered)
 	}

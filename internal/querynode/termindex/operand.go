@@ -18,11 +18,7 @@ type operand interface {
 }
 
 // window is the rows in (after, last].
-type window struct {
-	after, last RowID
-	// floors is nil, or indexed by shard. An operand may then omit the positions up to a shard's floor.
-	floors []uint64
-}
+type window struct{ after, last RowID }
 
 type statistics struct {
 	// About estimate of rowCount rows are selected, and at most maxCount.

@@ -37,6 +37,9 @@ type Column struct {
 	Kind ColumnKind
 }
 
+// Clone returns c with a name that aliases no large expression.
+func (c Column) Clone() Column { return Column{strings.Clone(c.Name), c.Kind} }
+
 // IsValid reports whether this release knows c.Kind.
 func (c Column) IsValid() bool { return c.Kind <= KindWords }
 

@@ -1,0 +1,113 @@
+package liveindex
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/filter"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+// indexTerms returns a term index whose files have the present rows in the columns of compiled. It gets no later rows.
+func (f *listFixture) indexTerms(compiled *filter.Filter) *termindex.Collection {
+	node := termindex.NewNode(termindex.Config{
+		Logger: slog.New(slog.DiscardHandler), Metrics: promauto.With(nil), MemoryLimit: 1 << 30, BuildWorkerCount: 1,
+		AcquireCore: func(context.Context) (func(), error) { return func() {}, nil }, CanShareColumns: func() bool { return false },
+		MapFile: func(file *os.File, _ int64) ([]byte, func(), error) {
+			data, err := os.ReadFile(file.Name())
+			return data, func() {}, err
+		},
+	})
+	terms := node.StartCollection(f.t.Context(), f.collection.schema, f.t.TempDir(), nil)
+	f.t.Cleanup(func() {
+		f.stop()
+		terms.Stop()
+	})
+	require.NoError(f.t, terms.WaitUntilStarted(f.t.Context()))
+	view, _ := f.shard.acquireView()
+	defer view.Release()
+	terms.AddShard(0, f.shard.acquireView).AddRebuiltRows(f.t.Context(), &view)
+	require.NoError(f.t, terms.WaitForBuild(f.t.Context(), compiled.GetSelector()))
+	return terms
+}
+
+// searchByCodes returns the number of rows that pass compiled, or -1 after a request for its codes.
+func (f *listFixture) searchByCodes(terms *termindex.Collection, compiled *filter.Filter) (hitCount int) {
+	search := f.collection.BeginSearch(0, func(read func()) { read() })
+	defer search.End()
+	view, _ := f.shard.acquireView()
+	defer view.Release()
+	search.AddView(f.shard, &view)
+	require.True(f.t, search.FinishViews())
+	query := postings.Query{Vector: make([]float32, f.log.Dimension), TopK: int(view.LiveRowCount()), Selection: search.SelectCodes(compiled.GetSelector())}
+	if query.Selection == nil {
+		search.RequestCodes(terms, compiled.GetSelector().Column)
+		return -1
+	}
+	query.Accept = func(row replica.StoredRow) bool {
+		isMatch, _ := compiled.Match(row.GetKey(), row.GetAttributes())
+		return isMatch
+	}
+	result, _, err := search.FindHits(f.ctx, query)
+	require.NoError(f.t, err)
+	require.Less(f.t, result.RefinedRowCount, query.TopK/2)
+	return len(result.Hits)
+}
+
+func TestCodesCoverArrivingAndRebuiltRowsUntilTheyAreUnused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		generator, base := trainBase(t)
+		f := startListFixture(t, base, 1<<30)
+		f.overwriteRows(generator.FillRow)
+		compiled, err := filter.Compile(`key.startsWith("1")`)
+		require.NoError(t, err)
+		terms, matchCount := f.indexTerms(compiled), 111
+		for range minRequestCount {
+			require.Negative(t, f.searchByCodes(terms, compiled))
+			synctest.Wait()
+		}
+		require.Equal(t, matchCount, f.searchByCodes(terms, compiled))
+		newMatch := func() record.Row {
+			values := make([]float32, f.log.Dimension)
+			generator.FillRow(values, uint64(fixtureKeyCount+matchCount))
+			matchCount++
+			return record.Row{Key: fmt.Append(nil, "15-", matchCount), Vector: vector.AsBytes(values)}
+		}
+		f.applyRows([]record.Row{newMatch()})
+		require.Equal(t, matchCount, f.searchByCodes(terms, compiled))
+
+		// A rebuilt replica has a row that the lists have not received.
+		start := f.log.Head()
+		f.log.Append(newMatch())
+		require.NoError(t, f.replica.Apply(start+1, f.log.GetRecordAfter(start)))
+		view := f.replica.AcquireView()
+		f.shard.AddRebuiltRows(t.Context(), &view)
+		view.Release()
+		require.Negative(t, f.searchByCodes(terms, compiled))
+		time.Sleep(2 * checkInterval)
+		require.Equal(t, matchCount, f.searchByCodes(terms, compiled))
+
+		first := f.getCodedColumns()[0]
+		for range 3 {
+			time.Sleep(maxCodeAge / 2)
+			synctest.Wait()
+			require.Equal(t, matchCount, f.searchByCodes(terms, compiled))
+		}
+		require.Len(t, f.getCodedColumns(), 1)
+		require.NotSame(t, first.codes, f.getCodedColumns()[0].codes)
+		time.Sleep(maxCodeAge + 2*checkInterval)
+		require.Empty(t, f.getCodedColumns())
+	})
+}
