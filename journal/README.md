@@ -139,6 +139,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [recall-feedback](recall-feedback.md) | Raising the effort after a measured miss, calibrating before a scale-out, and training after a misfit | Current |
 | [index-filters](index-filters.md) | Attribute signatures in the lists | Superseded by [filter-planner](filter-planner.md) |
 | [index-speed](index-speed.md) | The profile and roofline of one search | Current |
+| [encoding-kernels](encoding-kernels.md) | 16-bit sums in the projection, and loops without address arithmetic | Current |
 | [search-fixed-cost](search-fixed-cost.md) | A search's cost per shard and per call | Current |
 | [index-search-cost](index-search-cost.md) | Lowering the CPU time of an indexed search | Current |
 | [index-groups](index-groups.md) | One entry for a group of near-duplicates, codes for its members, and training without them | Current |

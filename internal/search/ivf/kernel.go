@@ -24,11 +24,13 @@ type Run struct {
 }
 
 // kernel is the implementation of the inner loops for one instruction set. The portable kernel defines the results,
-// and the others give the same bits. Vectors have one length, which is a multiple of laneCount, or for combine of BlockRowCount.
+// and the others give the same bits. Vectors have one length, which is a positive multiple of laneCount, or for combine any multiple of BlockRowCount.
 type kernel struct {
 	name string
 	// combine sets output to left*leftWeight + right*rightWeight. output may be either operand.
-	combine    func(output, left, right []float32, leftWeight, rightWeight float32)
+	combine func(output, left, right []float32, leftWeight, rightWeight float32)
+	// multiply sets output to the products of the components. output may be either operand.
+	multiply   func(output, left, right []float32)
 	computeDot func(left, right []float32) float32
 	// applyButterflies multiplies input by signs, applies the 4-point Hadamard transform across its quarters, and interleaves the results.
 	applyButterflies func(output, input, signs []float32)
@@ -40,9 +42,9 @@ type kernel struct {
 	addFixedPoint    func(sums []float32, values []int16, scale float32)
 	computeOffsetDot func(values []int16, offset []int8) int32
 	// roundToBytes writes values*multiplier as the vector that a byteMatrix multiplies.
-	roundToBytes func(output [][4]uint8, values []float32, multiplier float32)
+	roundToBytes func(output [][4]int8, values []float32, multiplier float32)
 	// addMatrixProduct adds scale times the product of matrix and values to output.
-	addMatrixProduct func(output []float32, matrix *byteMatrix, values [][4]uint8, scale float32)
+	addMatrixProduct func(output []float32, matrix *byteMatrix, values [][4]int8, scale float32)
 	// encodeLevels quantizes values*multiplier with a step of 1. It writes the bit planes that code has room for, and
 	// the odd integers for which they stand.
 	encodeLevels func(code []byte, levels, values []float32, multiplier float32)

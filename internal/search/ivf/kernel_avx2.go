@@ -22,7 +22,7 @@ func detectSIMDKernels() []*kernel {
 		return nil
 	}
 	avx2 := kernel{
-		name: "avx2", combine: combineAVX2, computeDot: computeDotAVX2, applyButterflies: applyButterfliesAVX2,
+		name: "avx2", combine: combineAVX2, multiply: multiplyAVX2, computeDot: computeDotAVX2, applyButterflies: applyButterfliesAVX2,
 		roundValues: roundValuesAVX2, addOffset: addOffsetAVX2, addFixedPoint: addFixedPointAVX2, computeOffsetDot: computeOffsetDotAVX2,
 		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanRuns: scanRunsAVX2,
 		roundToBytes: roundToBytesAVX2, addMatrixProduct: addMatrixProductAVX2, sumDifferences: sumDifferencesPortable,
@@ -40,28 +40,63 @@ func detectSIMDKernels() []*kernel {
 	return []*kernel{&avx512, &avx2}
 }
 
+// getFirst returns the first Element that values holds, and panics if it has none.
+func getFirst[Element, Value any](values []Value) *Element {
+	_ = values[unsafe.Sizeof(*new(Element))/unsafe.Sizeof(values[0])-1]
+	return cast.Pointer[Element](&values[0])
+}
+
+// getNext takes an element of an array that has a following one.
+//
+// The compiler spends up to two instructions on the address of each indexed load, which would be 40% of most kernels, and none if a
+// loop advances a pointer. Such a loop ends before its last advance, so that no pointer leaves its array (journal/encoding-kernels.md).
+func getNext[Element any](element *Element) *Element {
+	return addBytes(element, int(unsafe.Sizeof(*element)))
+}
+
+// addBytes returns the element that lies byteCount bytes after element in the same array.
+func addBytes[Element any](element *Element, byteCount int) *Element {
+	return (*Element)(unsafe.Add(unsafe.Pointer(element), byteCount))
+}
+
 func multiplyOctets(left, right *octet) archsimd.Float32x8 {
 	return archsimd.LoadFloat32x8(left).Mul(archsimd.LoadFloat32x8(right))
 }
 
 func combineAVX2(output, left, right []float32, leftWeight, rightWeight float32) {
+	count := len(output) / BlockRowCount
+	if count == 0 {
+		return
+	}
+	result, a, b := getFirst[[2]octet](output), getFirst[[2]octet](left[:len(output)]), getFirst[[2]octet](right[:len(output)])
+	leftWeights, rightWeights := archsimd.BroadcastFloat32x8(leftWeight), archsimd.BroadcastFloat32x8(rightWeight)
+	for ; ; result, a, b = getNext(result), getNext(a), getNext(b) {
+		archsimd.LoadFloat32x8(&a[0]).Mul(leftWeights).Add(archsimd.LoadFloat32x8(&b[0]).Mul(rightWeights)).Store(&result[0])
+		archsimd.LoadFloat32x8(&a[1]).Mul(leftWeights).Add(archsimd.LoadFloat32x8(&b[1]).Mul(rightWeights)).Store(&result[1])
+		if count--; count == 0 {
+			break
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func multiplyAVX2(output, left, right []float32) {
 	outputs := cast.Slice[octet](output)
 	lefts, rights := cast.Slice[octet](left)[:len(outputs)], cast.Slice[octet](right)[:len(outputs)]
-	leftWeights, rightWeights := archsimd.BroadcastFloat32x8(leftWeight), archsimd.BroadcastFloat32x8(rightWeight)
 	for index := range outputs {
-		archsimd.LoadFloat32x8(&lefts[index]).Mul(leftWeights).Add(archsimd.LoadFloat32x8(&rights[index]).Mul(rightWeights)).Store(&outputs[index])
+		multiplyOctets(&lefts[index], &rights[index]).Store(&outputs[index])
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
 func computeDotAVX2(left, right []float32) float32 {
-	lefts := cast.Slice[[4]octet](left)
-	rights := cast.Slice[[4]octet](right)[:len(lefts)]
 	var sum0, sum1, sum2, sum3 archsimd.Float32x8
-	for index := range lefts {
-		a, b := &lefts[index], &rights[index]
+	for count, a, b := len(left)/laneCount, getFirst[[4]octet](left), getFirst[[4]octet](right[:len(left)]); ; a, b = getNext(a), getNext(b) {
 		sum0, sum1 = sum0.Add(multiplyOctets(&a[0], &b[0])), sum1.Add(multiplyOctets(&a[1], &b[1]))
 		sum2, sum3 = sum2.Add(multiplyOctets(&a[2], &b[2])), sum3.Add(multiplyOctets(&a[3], &b[3]))
+		if count--; count == 0 {
+			break
+		}
 	}
 	var sums octet
 	sum0.Add(sum1).Add(sum2.Add(sum3)).Store(&sums)
@@ -70,22 +105,24 @@ func computeDotAVX2(left, right []float32) float32 {
 }
 
 func applyButterfliesAVX2(output, input, signs []float32) {
-	outputs := cast.Slice[[4]octet](output)
-	count, inputs, weights := len(outputs), cast.Slice[octet](input), cast.Slice[octet](signs)[:len(input)/8]
-	for index := range outputs {
-		a, b := multiplyOctets(&inputs[index], &weights[index]), multiplyOctets(&inputs[count+index], &weights[count+index])
-		c, d := multiplyOctets(&inputs[2*count+index], &weights[2*count+index]), multiplyOctets(&inputs[3*count+index], &weights[3*count+index])
+	count, quarterSize := len(output)/laneCount, len(output)
+	results, values, weights := getFirst[[4]octet](output), getFirst[octet](input[:len(output)]), getFirst[octet](signs[:len(output)])
+	for ; ; results, values, weights = getNext(results), getNext(values), getNext(weights) {
+		a, b := multiplyOctets(values, weights), multiplyOctets(addBytes(values, quarterSize), addBytes(weights, quarterSize))
+		c, d := multiplyOctets(addBytes(values, 2*quarterSize), addBytes(weights, 2*quarterSize)), multiplyOctets(addBytes(values, 3*quarterSize), addBytes(weights, 3*quarterSize))
 		a, b, c, d = a.Add(b), a.Sub(b), c.Add(d), c.Sub(d)
 		first, second, third, fourth := a.Add(c).AsInt32x8(), b.Add(d).AsInt32x8(), a.Sub(c).AsInt32x8(), b.Sub(d).AsInt32x8()
 		evenLow, evenHigh := first.InterleaveLoGrouped(third), first.InterleaveHiGrouped(third)
 		oddLow, oddHigh := second.InterleaveLoGrouped(fourth), second.InterleaveHiGrouped(fourth)
 		first, second = evenLow.InterleaveLoGrouped(oddLow), evenLow.InterleaveHiGrouped(oddLow)
 		third, fourth = evenHigh.InterleaveLoGrouped(oddHigh), evenHigh.InterleaveHiGrouped(oddHigh)
-		results := &outputs[index]
 		first.Select128FromPair(0, 2, second).AsFloat32x8().Store(&results[0])
 		third.Select128FromPair(0, 2, fourth).AsFloat32x8().Store(&results[1])
 		first.Select128FromPair(1, 3, second).AsFloat32x8().Store(&results[2])
 		third.Select128FromPair(1, 3, fourth).AsFloat32x8().Store(&results[3])
+		if count--; count == 0 {
+			break
+		}
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -132,58 +169,17 @@ func addIntegerLanes(lanes archsimd.Int32x8) int32 {
 }
 
 func computeOffsetDotAVX2(values []int16, offset []int8) int32 {
-	lefts := cast.Slice[[2][16]int16](values)
-	rights := cast.Slice[[2][16]int8](offset)[:len(lefts)]
 	var sum0, sum1 archsimd.Int32x8
-	for index := range lefts {
-		left, right := &lefts[index], &rights[index]
+	for count, left, right := len(values)/laneCount, getFirst[[2][16]int16](values), getFirst[[2][16]int8](offset[:len(values)]); ; left, right = getNext(left), getNext(right) {
 		sum0 = sum0.Add(archsimd.LoadInt8x16(&right[0]).ExtendToInt16().DotProductPairs(archsimd.LoadInt16x16(&left[0])))
 		sum1 = sum1.Add(archsimd.LoadInt8x16(&right[1]).ExtendToInt16().DotProductPairs(archsimd.LoadInt16x16(&left[1])))
+		if count--; count == 0 {
+			break
+		}
 	}
 	sum := addIntegerLanes(sum0.Add(sum1))
 	archsimd.ClearAVXUpperBits()
 	return sum
-}
-
-func roundToBytesAVX2(output [][4]uint8, values []float32, multiplier float32) {
-	outputs := cast.Slice[[8]int32](output)
-	inputs := cast.Slice[[4]octet](values)[:len(outputs)]
-	multipliers, middles := archsimd.BroadcastFloat32x8(multiplier), archsimd.BroadcastFloat32x8(byteVectorOffset+0.5)
-	maxLevels, zeros := archsimd.BroadcastInt32x8(2*byteVectorOffset-1), archsimd.Int32x8{}
-	for index := range outputs {
-		packed := zeros
-		for member := 3; member >= 0; member-- {
-			packed = packed.ShiftAllLeft(8).Or(archsimd.LoadFloat32x8(&inputs[index][member]).Mul(multipliers).Add(middles).ConvertToInt32().Min(maxLevels).Max(zeros))
-		}
-		packed.Store(&outputs[index])
-	}
-	archsimd.ClearAVXUpperBits()
-}
-
-func addMatrixProductAVX2(output []float32, matrix *byteMatrix, values [][4]uint8, scale float32) {
-	outputs, allTiles, quads := cast.Slice[[4]octet](output), cast.Slice[[4][32]int8](matrix.tiles), cast.Slice[uint32](values)
-	zeroSums := cast.Slice[[4][8]int32](matrix.zeroSums)[:len(outputs)]
-	scales, ones := archsimd.BroadcastFloat32x8(scale), archsimd.BroadcastInt16x16(1)
-	for index := range outputs {
-		tiles := allTiles[index*len(quads):][:len(quads)]
-		var sum0, sum1, sum2, sum3 archsimd.Int32x8
-		for column, quad := range quads {
-			tile, factors := &tiles[column], archsimd.BroadcastUint32x8(quad).AsUint8x32()
-			sum0 = sum0.Add(factors.DotProductPairsSaturated(archsimd.LoadInt8x32(&tile[0])).DotProductPairs(ones))
-			sum1 = sum1.Add(factors.DotProductPairsSaturated(archsimd.LoadInt8x32(&tile[1])).DotProductPairs(ones))
-			sum2 = sum2.Add(factors.DotProductPairsSaturated(archsimd.LoadInt8x32(&tile[2])).DotProductPairs(ones))
-			sum3 = sum3.Add(factors.DotProductPairsSaturated(archsimd.LoadInt8x32(&tile[3])).DotProductPairs(ones))
-		}
-		addScaledSums(&outputs[index][0], sum0, &zeroSums[index][0], scales)
-		addScaledSums(&outputs[index][1], sum1, &zeroSums[index][1], scales)
-		addScaledSums(&outputs[index][2], sum2, &zeroSums[index][2], scales)
-		addScaledSums(&outputs[index][3], sum3, &zeroSums[index][3], scales)
-	}
-	archsimd.ClearAVXUpperBits()
-}
-
-func addScaledSums(values *octet, sums archsimd.Int32x8, zeroSums *[8]int32, scales archsimd.Float32x8) {
-	sums.Sub(archsimd.LoadInt32x8(zeroSums)).ConvertToFloat32().Mul(scales).Add(archsimd.LoadFloat32x8(values)).Store(values)
 }
 
 func encodeLevelsAVX2(code []byte, levels, values []float32, multiplier float32) {
@@ -268,13 +264,16 @@ func sumCodesAVX2(outputs [][2]octet, runs []Run, tables [][2][4][32]byte, terms
 		blocks := runs[index].Blocks
 		for offset := blockHeaderSize; offset < len(blocks); offset, blockIndex = offset+blockSize, blockIndex+1 {
 			var words, odd archsimd.Uint16x16
-			for pair := range tables {
-				entries, codes := &tables[pair], (*[2][2][32]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(blocks)), offset+2*lineSize*pair))
+			count, entries, codes := len(tables), &tables[0], cast.Pointer[[2][2][32]byte](&blocks[offset])
+			for ; ; entries, codes = getNext(entries), getNext(codes) {
 				first := lookUpHalfLine(archsimd.LoadUint8x32(&codes[0][0]), &entries[0][0], &entries[0][2], nibbleMask, nibbleShift).
 					Add(lookUpHalfLine(archsimd.LoadUint8x32(&codes[0][1]), &entries[0][1], &entries[0][3], nibbleMask, nibbleShift)).AsUint16x16()
 				second := lookUpHalfLine(archsimd.LoadUint8x32(&codes[1][0]), &entries[1][0], &entries[1][2], nibbleMask, nibbleShift).
 					Add(lookUpHalfLine(archsimd.LoadUint8x32(&codes[1][1]), &entries[1][1], &entries[1][3], nibbleMask, nibbleShift)).AsUint16x16()
 				words, odd = words.Add(first.Add(second)), odd.Add(first.MulHigh(byteShift).Add(second.MulHigh(byteShift)))
+				if count--; count == 0 {
+					break
+				}
 			}
 			low, high := separateRows(words, odd)
 			low.ExtendToUint32().AsInt32x8().ConvertToFloat32().Sub(zeroSums).Mul(steps).Store(&outputs[blockIndex][0])
@@ -381,11 +380,17 @@ func compareSignsAVX2(signs []byte, pattern *SignPattern, maxDifference uint8) u
 }
 
 func countAtMostAVX2(values []float32, limit float32) int {
-	pairs, limits := cast.Slice[[2]octet](values), archsimd.BroadcastFloat32x8(limit)
+	if len(values) == 0 {
+		return 0
+	}
+	pairCount, pair, limits := len(values)/BlockRowCount, getFirst[[2]octet](values), archsimd.BroadcastFloat32x8(limit)
 	var low, high archsimd.Int32x8
-	for index := range pairs {
-		low = low.Sub(archsimd.LoadFloat32x8(&pairs[index][0]).LessEqual(limits).ToInt32x8())
-		high = high.Sub(archsimd.LoadFloat32x8(&pairs[index][1]).LessEqual(limits).ToInt32x8())
+	for ; ; pair = getNext(pair) {
+		low = low.Sub(archsimd.LoadFloat32x8(&pair[0]).LessEqual(limits).ToInt32x8())
+		high = high.Sub(archsimd.LoadFloat32x8(&pair[1]).LessEqual(limits).ToInt32x8())
+		if pairCount--; pairCount == 0 {
+			break
+		}
 	}
 	count := addIntegerLanes(low.Add(high))
 	archsimd.ClearAVXUpperBits()

@@ -54,11 +54,14 @@ func sumCodesAVX512(outputs [][BlockRowCount]float32, runs []Run, tables [][2][2
 		blocks := runs[index].Blocks
 		for offset := blockHeaderSize; offset < len(blocks); offset, blockIndex = offset+blockSize, blockIndex+1 {
 			var words archsimd.Int16x32
-			for pair := range tables {
-				entries, codes := &tables[pair], (*[2][lineSize]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(blocks)), offset+2*lineSize*pair))
+			count, entries, codes := len(tables), &tables[0], cast.Pointer[[2][lineSize]byte](&blocks[offset])
+			for ; ; entries, codes = getNext(entries), getNext(codes) {
 				words = lookUpLine(archsimd.LoadUint8x64(&codes[0]), &entries[0], nibbleMask, nibbleShift).
 					Add(lookUpLine(archsimd.LoadUint8x64(&codes[1]), &entries[1], nibbleMask, nibbleShift)).
 					AsUint32x16().Permute(quadIndexes).AsUint8x64().PermuteOrZeroGrouped(byteIndexes).DotProductPairsSaturated(byteOnes).Add(words)
+				if count--; count == 0 {
+					break
+				}
 			}
 			words.DotProductPairs(wordOnes).ConvertToFloat32().
 				Sub(archsimd.BroadcastFloat32x16(terms.zeroSum)).Mul(archsimd.BroadcastFloat32x16(terms.step)).Store(&outputs[blockIndex])

@@ -53,25 +53,3 @@ func applyButterfliesAVX512(output, input, signs []float32) {
 	}
 	archsimd.ClearAVXUpperBits()
 }
-
-// addMatrixProductAVX512 takes two tiles in each step. A row has a multiple of eight.
-func addMatrixProductAVX512(output []float32, matrix *byteMatrix, values [][4]uint8, scale float32) {
-	outputs, allTiles, quads := cast.Slice[[2][16]float32](output), cast.Slice[[4][lineSize]int8](matrix.tiles), cast.Slice[[2]uint32](values)
-	zeroSums := cast.Slice[[2][16]int32](matrix.zeroSums)[:len(outputs)]
-	scales, ones := archsimd.BroadcastFloat32x16(scale), archsimd.BroadcastInt16x32(1)
-	for index := range outputs {
-		tiles := allTiles[index*len(quads):][:len(quads)]
-		var low, high archsimd.Int32x16
-		for column := range quads {
-			pair, first, second := &tiles[column], archsimd.BroadcastUint32x16(quads[column][0]).AsUint8x64(), archsimd.BroadcastUint32x16(quads[column][1]).AsUint8x64()
-			low = low.Add(first.DotProductPairsSaturated(archsimd.LoadInt8x64(&pair[0])).DotProductPairs(ones).
-				Add(second.DotProductPairsSaturated(archsimd.LoadInt8x64(&pair[2])).DotProductPairs(ones)))
-			high = high.Add(first.DotProductPairsSaturated(archsimd.LoadInt8x64(&pair[1])).DotProductPairs(ones).
-				Add(second.DotProductPairsSaturated(archsimd.LoadInt8x64(&pair[3])).DotProductPairs(ones)))
-		}
-		results, offsets := &outputs[index], &zeroSums[index]
-		low.Sub(archsimd.LoadInt32x16(&offsets[0])).ConvertToFloat32().Mul(scales).Add(archsimd.LoadFloat32x16(&results[0])).Store(&results[0])
-		high.Sub(archsimd.LoadInt32x16(&offsets[1])).ConvertToFloat32().Mul(scales).Add(archsimd.LoadFloat32x16(&results[1])).Store(&results[1])
-	}
-	archsimd.ClearAVXUpperBits()
-}

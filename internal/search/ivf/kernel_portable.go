@@ -8,7 +8,7 @@ import (
 )
 
 var portableKernel = kernel{
-	name: "portable", combine: combinePortable, computeDot: computeDotPortable, applyButterflies: applyButterfliesPortable,
+	name: "portable", combine: combinePortable, multiply: multiplyPortable, computeDot: computeDotPortable, applyButterflies: applyButterfliesPortable,
 	roundValues: roundValuesPortable, addOffset: addScaledPortable[int8], addFixedPoint: addScaledPortable[int16], computeOffsetDot: computeOffsetDotPortable,
 	roundToBytes: roundToBytesPortable, addMatrixProduct: addMatrixProductPortable,
 	encodeLevels: encodeLevelsPortable, fillTable: fillTablePortable, tableSizePerByte: len(byteTable{}), scanRuns: scanRunsPortable,
@@ -24,6 +24,12 @@ func combinePortable(output, left, right []float32, leftWeight, rightWeight floa
 }
 
 // computeDotPortable keeps laneCount partial sums, and adds them as a tree.
+func multiplyPortable(output, left, right []float32) {
+	for index := range output {
+		output[index] = left[index] * right[index]
+	}
+}
+
 func computeDotPortable(left, right []float32) float32 {
 	var lanes [laneCount]float32
 	for ; len(left) > 0; left, right = left[laneCount:], right[laneCount:] {
@@ -73,16 +79,20 @@ func computeOffsetDotPortable(values []int16, offset []int8) (sum int32) {
 	return sum
 }
 
-func roundToBytesPortable(output [][4]uint8, values []float32, multiplier float32) {
+func roundToBytesPortable(output [][4]int8, values []float32, multiplier float32) {
 	for index, value := range values {
-		level := truncateToRange(float32(value*multiplier)+(byteVectorOffset+0.5), 2*byteVectorOffset-1)
-		output[index/laneCount*8+index%8][index%laneCount/8] = uint8(level)
+		level := truncateToRange(float32(value*multiplier)+(byteVectorLimit+0.5), 2*byteVectorLimit-1)
+		output[index/laneCount*8+index%8][index%laneCount/8] = int8(level - byteVectorLimit)
 	}
 }
 
-func addMatrixProductPortable(output []float32, matrix *byteMatrix, values [][4]uint8, scale float32) {
+func addMatrixProductPortable(output []float32, matrix *byteMatrix, values [][4]int8, scale float32) {
+	var offsetProduct int32
+	for _, value := range cast.Slice[int8](values) {
+		offsetProduct += matrixOffset * int32(value)
+	}
 	for row := range output {
-		tiles, sum := matrix.tiles[row/laneCount*len(values):][:len(values)], -matrix.zeroSums[row]
+		tiles, sum := matrix.tiles[row/laneCount*len(values):][:len(values)], -offsetProduct
 		for index := range values {
 			left, right := &tiles[index][row%laneCount], &values[index]
 			sum += int32(left[0])*int32(right[0]) + int32(left[1])*int32(right[1]) + int32(left[2])*int32(right[2]) + int32(left[3])*int32(right[3])

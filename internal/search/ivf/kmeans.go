@@ -152,7 +152,7 @@ func (c *clustering) prepareSearch() func() nearestFinder {
 	// This is the standard error of an estimate for a row at a distance of 1 from the parent.
 	unitError := 2 * math.Sqrt(float64(maxSquaredNorm)*byteVectorError/float64(len(c.parent))+float64(maxScale)*float64(maxScale)/12)
 	return func() nearestFinder {
-		residual, buffer, estimates := make([]float32, len(c.parent)), make([][4]uint8, len(c.parent)/4), make([]float32, count)
+		residual, buffer, estimates := make([]float32, len(c.parent)), make([][4]int8, len(c.parent)/4), make([]float32, count)
 		var candidates []uint32
 		return func(row member) (nearest int, squaredDistance float64) {
 			activeKernel.combine(residual, c.parent, c.parent, -1, 0)

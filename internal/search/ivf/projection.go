@@ -45,22 +45,20 @@ func newProjection(basis []int8, workingCount int, statistics tailStatistics) pr
 func (p *projection) computeHead(k *kernel, v *splitVector) {
 	clear(v.head)
 	p.forward.addProduct(k, v.head, v.working, 1, v.buffer)
-	for index, scale := range p.scales {
-		v.head[index] *= scale
-	}
+	k.multiply(v.head, v.head, p.scales)
 }
 
 // splitVector holds one working vector, and then its head and tail.
 type splitVector struct {
 	// working becomes the tail. It is the head if there is no basis.
 	working, head, scratch []float32
-	buffer                 [][4]uint8
+	buffer                 [][4]int8
 	tailSquaredNorm        float64
 }
 
 func (q *quantizer) newSplitVector() *splitVector {
 	count := len(q.center)
-	v := &splitVector{working: make([]float32, count), scratch: make([]float32, count), buffer: make([][4]uint8, count/4)}
+	v := &splitVector{working: make([]float32, count), scratch: make([]float32, count), buffer: make([][4]int8, count/4)}
 	if v.head = v.working; len(q.basis) > 0 {
 		v.head = q.newVector()
 	}
@@ -74,9 +72,7 @@ func (q *quantizer) separateTail(v *splitVector) {
 	}
 	q.computeHead(q.kernel, v)
 	weights := v.scratch[:len(v.head)]
-	for index, scale := range q.scales {
-		weights[index] = v.head[index] * scale
-	}
+	q.kernel.multiply(weights, v.head, q.scales)
 	q.backward.addProduct(q.kernel, v.working, weights, -1, v.buffer)
 	v.tailSquaredNorm = q.computeDot(v.working, v.working)
 }
