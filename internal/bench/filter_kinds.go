@@ -109,6 +109,9 @@ func (c *Config) drawFilter(random *rand.Rand) (checker.Filter, string) {
 
 // sendEarlyFilters makes the collection one that has been filtered since it was empty, so its terms are indexed as its rows arrive.
 func (t *target) sendEarlyFilters(ctx context.Context, config Config) error {
+	// In a large existing collection, the count waits for the terms of all rows.
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
 	for _, name := range config.earlyFilterKinds {
 		expression := filterKinds[name].newFilter(rand.New(rand.NewPCG(config.Seed, 0)), filterKinds[name].minSelectivity).FormatExpression()
 		if _, err := t.client.CountByFilter(ctx, t.collection, expression); err != nil {

@@ -26,6 +26,9 @@ const (
 	plantedNeighbors     = "planted"
 )
 
+// backlogFlushTimeout suffices to seal the backlog of all log nodes, which a load at full speed fills.
+const backlogFlushTimeout = 10 * time.Minute
+
 func (c *Config) registerVerifyFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&c.PreloadRowCount, "rows", c.PreloadRowCount, "preloaded rows of all parts together")
 	flags.IntVar(&c.SampledKeyCount, "sampled-keys", c.SampledKeyCount, "random keys whose vectors are checked")
@@ -118,7 +121,10 @@ func (p *preloader) insertPart(ctx context.Context) error {
 		return err
 	}
 	p.report.AcknowledgedRowCount, p.report.AcknowledgedRowsPerS = int(end-first), float64(end-first)/time.Since(start).Seconds()
-	return p.flushCollection(ctx)
+	ctx, cancel := context.WithTimeout(ctx, backlogFlushTimeout)
+	defer cancel()
+	_, err := p.client.Flush(ctx, p.collection)
+	return err
 }
 
 func (p *preloader) insertRows(ctx context.Context, keys []uint64) error {
