@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -95,7 +96,7 @@ func runSlice(ctx context.Context, config Config, progress io.Writer) (*Report, 
 	return usePreloader(ctx, config, progress, func(p *preloader) error {
 		p.report.Slice = &Slice{}
 		r := &sliceRun{preloader: p}
-		for _, step := range []func(context.Context) error{r.selectNode, r.insertSlice, r.installCodebook, r.measureCalls} {
+		for _, step := range []func(context.Context) error{r.selectNode, r.installCodebook, r.insertSlice, r.calibrateIndex, r.measureCalls} {
 			if err := step(ctx); err != nil {
 				return err
 			}
@@ -103,6 +104,9 @@ func runSlice(ctx context.Context, config Config, progress io.Writer) (*Report, 
 		return r.cluster.checkHealth()
 	})
 }
+
+// The topic's lists are four times as large as the mean of all, which the node would take for drift.
+var suspendedDriftCheck = faults.Rule{Point: "index.before_drift_check", Action: faults.Fail}
 
 // selectNode chooses the node of the first shard, because that one calibrates the index.
 func (r *sliceRun) selectNode(ctx context.Context) error {
@@ -128,8 +132,8 @@ func (r *sliceRun) selectNode(ctx context.Context) error {
 			return err
 		}
 	}
-	// The topic's lists are four times as large as the mean of all, which the node would take for drift.
-	return faults.SetRules(ctx, r.node.AdminAddress, faults.Rule{Point: "index.before_drift_check", Action: faults.Hang})
+	// A calibration during the load would describe fewer rows.
+	return faults.SetRules(ctx, r.node.AdminAddress, suspendedDriftCheck, faults.Rule{Point: "index.before_measurement", Action: faults.Fail})
 }
 
 func (r *sliceRun) insertSlice(ctx context.Context) error {
@@ -181,12 +185,14 @@ func (r *sliceRun) trainFullCodebook(ctx context.Context) (*ivf.Codebook, error)
 	return trainer.Train(ctx, runtime.GOMAXPROCS(0))
 }
 
+// installCodebook precedes the load. Without a codebook, the node would write the codes of exact scans, which are larger than the rows.
 func (r *sliceRun) installCodebook(ctx context.Context) error {
 	fmt.Fprintf(r.progress, "training the codebook of %d rows\n", r.config.PreloadRowCount)
 	codebook, err := r.trainFullCodebook(ctx)
 	if err != nil {
 		return err
 	}
+	debug.FreeOSMemory()
 	objects, err := objectstore.Open(r.cluster.local.GetObjectStoreURL(), nil)
 	if err != nil {
 		return err
@@ -201,10 +207,14 @@ func (r *sliceRun) installCodebook(ctx context.Context) error {
 		return err
 	}
 	defer metadata.Close()
-	if err := metadata.UpdateIndex(ctx, r.id, func(index *metapb.Index) bool {
+	return metadata.UpdateIndex(ctx, r.id, func(index *metapb.Index) bool {
 		index.Codebook = reference
 		return true
-	}); err != nil {
+	})
+}
+
+func (r *sliceRun) calibrateIndex(ctx context.Context) error {
+	if err := faults.SetRules(ctx, r.node.AdminAddress, suspendedDriftCheck); err != nil {
 		return err
 	}
 	start := time.Now()

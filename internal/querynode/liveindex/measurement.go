@@ -27,11 +27,15 @@ func getNextMeasurementTime(duration time.Duration) time.Time {
 	return time.Now().Add(max(minMeasurementDelay, measurementDelayRatio*duration))
 }
 
+// FaultBeforeMeasurement is the fault injection point before the leader calibrates the index or measures its fit. The subject is the collection's name.
+const FaultBeforeMeasurement = "index.before_measurement"
+
 // listMeasuredShards returns nil unless the node is the leader, and g serves a current codebook that needs measurements.
 // Otherwise it returns the indexes of the node's shards that the lists hold.
 func (g *codebookLists) listMeasuredShards(metadata *metapb.Index) (shardIndexes []uint32) {
 	c := g.collection
-	if c.serving.Load() != g || metadata.GetCodebook().GetId() != g.id || !usesCalibration(metadata) || !c.role.Load().IsLeader {
+	if c.serving.Load() != g || metadata.GetCodebook().GetId() != g.id || !usesCalibration(metadata) || !c.role.Load().IsLeader ||
+		c.Faults.Inject(g.ctx, FaultBeforeMeasurement, c.schema.Name) != nil {
 		return nil
 	}
 	for _, s := range c.listShards() {
