@@ -76,6 +76,14 @@ func (l pageLayout) getRadii(p page) []ivf.GroupRadius {
 	return unsafe.Slice((*ivf.GroupRadius)(p.start), pageRowCount)
 }
 
+// hasGroups reports whether any radius of p is positive. A writer may change those of rows that the caller's views lack.
+//
+//go:norace
+func (l pageLayout) hasGroups(p page) bool {
+	words := (*[radiiSize / 8]uint64)(p.start)
+	return words[0]|words[1]|words[2]|words[3]|words[4]|words[5]|words[6]|words[7] != 0
+}
+
 func (l pageLayout) getListRadius(state *listState, row int) *ivf.GroupRadius {
 	return &l.getRadii(state.pages[row/pageRowCount])[row%pageRowCount]
 }

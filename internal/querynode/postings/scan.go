@@ -264,15 +264,21 @@ func (s *listScanner) estimateRuns(yieldCore func()) {
 // estimateListRuns takes runs of one list, and the first block of each.
 func (s *listScanner) estimateListRuns(probe ivf.Probe, runs []ivf.Run, starts []scannedBlock) {
 	firstBlock, blockSize := len(s.blocks), s.lists.layout.blockSize
-	s.radii = s.radii[:0]
-	for index, start := range starts {
-		s.radii = append(s.radii, s.lists.layout.getRadii(start.page)[start.firstRow:][:len(runs[index].Blocks)/blockSize*ivf.BlockRowCount]...)
+	byteCount, hasGroups := 0, false
+	for index := range runs {
+		byteCount, hasGroups = byteCount+len(runs[index].Blocks), hasGroups || s.lists.layout.hasGroups(starts[index].page)
 	}
-	rowCount := len(s.radii)
+	rowCount := byteCount / blockSize * ivf.BlockRowCount
 	s.estimates, s.scannedRowCount = slices.Grow(s.estimates, rowCount), s.scannedRowCount+rowCount
 	output := s.estimates[len(s.estimates):][:rowCount]
-	s.query.EstimateRuns(probe, runs, output)
-	minEstimate := s.query.LowerGroupEstimates(probe, s.radii, output)
+	minEstimate := s.query.EstimateRuns(probe, runs, output)
+	if hasGroups {
+		s.radii = s.radii[:0]
+		for index, start := range starts {
+			s.radii = append(s.radii, s.lists.layout.getRadii(start.page)[start.firstRow:][:len(runs[index].Blocks)/blockSize*ivf.BlockRowCount]...)
+		}
+		minEstimate = s.query.LowerGroupEstimates(probe, s.radii, output)
+	}
 	if minEstimate > s.retentionLimit {
 		return
 	}
