@@ -69,8 +69,9 @@ type Config struct {
 	PartIndex, PartCount, SampledKeyCount, PlantedSearchCount int
 	AllowOtherRows                                            bool
 
-	isSlice        bool
-	PageCacheShare float64
+	isSlice            bool
+	PreferredListCount int
+	PageCacheShare     float64
 
 	CellPattern                      string
 	CellQueryCount                   int

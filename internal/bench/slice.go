@@ -58,6 +58,7 @@ func newSliceClusterConfig() ClusterConfig {
 
 func (c *Config) registerSliceFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&c.PreloadRowCount, "rows", c.PreloadRowCount, "rows of the whole collection, of which one topic of one query node is loaded")
+	flags.IntVar(&c.PreferredListCount, "lists", c.PreferredListCount, "lists that the query node requests, between once and twice the usual number (0: the usual number)")
 	flags.Float64Var(&c.PageCacheShare, "page-cache-share", c.PageCacheShare,
 		"share of the node's files that fit the page cache in the second measurement, which occupies the machine's other memory (1: omit it)")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "duration of each measurement")
@@ -168,7 +169,7 @@ func (r *sliceRun) trainFullCodebook(ctx context.Context) (*ivf.Codebook, error)
 	const batchSize = 1 << 14
 	config, rowCount := r.config, int64(r.config.PreloadRowCount)
 	metric := vector.Metric(metapb.Metric_value["METRIC_"+strings.ToUpper(config.Metric)])
-	listCount, source := ivf.ChooseListCount(rowCount), synthetic.New(config.Seed, config.Dimension)
+	listCount, source := ivf.ClampListCount(config.PreferredListCount, rowCount), synthetic.New(config.Seed, config.Dimension)
 	trainer, batch := ivf.NewTrainer(vector.Space{Dimension: config.Dimension, Metric: metric}, listCount, config.Seed), make([]float32, batchSize*config.Dimension)
 	for remainingCount := ivf.ChooseSampleCount(rowCount, listCount); remainingCount > 0; remainingCount -= batchSize {
 		rows := slices.Collect(slices.Chunk(batch[:min(batchSize, remainingCount)*config.Dimension], config.Dimension))
