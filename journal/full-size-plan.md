@@ -30,7 +30,7 @@ A training of the preferred size takes about 19 GB, and the default memory limit
 
 One machine cannot say whether the steps work across a network, which rate each role's machine sustains over its link, or whether three full shards fit a query
 machine's disk and serve 3,000 calls/s on its seven cores. The first rehearsal had 18 full shards on 36 VMs. It failed, so a second one with 9 shards on 27
-(`plans/rehearsal`) asks whether the fixes hold, and whether a query machine can be replaced while the others' disks are nearly full.
+asks whether the fixes hold, and whether a query machine can be replaced while the others' disks are nearly full.
 
 The VMs have AMD EPYC cores with AVX-512, 4 GiB a core and 24 GB of free disk. Their traffic passes through tunnels that use their cores, and their hosts took up to 43% of their CPU time.
 The vectors were generated, with one query replica. Each figure is from one run. **Neither rehearsal reached 3,000 searches/s.**
@@ -91,3 +91,8 @@ The 768-dimension run therefore starts only if a call becomes cheaper, the slice
 6. **Does a query machine's failure at the peak cost any search?** Its mirror then receives all 3,000 calls/s.
 
 `plans/rehearsal-64` asks first what a full shard takes on disk and in memory, how many rows/s a flush machine seals, and whether three pairs serve the whole load. The run starts only if they do.
+
+## The third rehearsal of 768 dimensions
+
+A new calibration (201ac08d) cut the call of one of 86 nodes to about 1.2 ms on one machine, which makes `plans/full` affordable again. It applies from 11 mirror sets on, so three query machines cannot show it.
+`plans/rehearsal` therefore has 11. It asks whether they serve 3,000 searches/s without mirrors, what a call costs a gateway, and whether evenly spread volumes raise the load rate.
