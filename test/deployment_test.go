@@ -16,6 +16,9 @@ import (
 
 func TestPackageHasTheProtoFileAndNoBrokenLink(t *testing.T) {
 	t.Parallel()
+	if _, err := exec.LookPath("perl"); err != nil {
+		t.Skip("requires perl")
+	}
 	directory := t.TempDir()
 	command := exec.CommandContext(t.Context(), "deploy/copy-package-files.sh", directory)
 	command.Dir = ".."
