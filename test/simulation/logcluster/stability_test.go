@@ -4,6 +4,7 @@ package logcluster
 
 import (
 	"flag"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"testing"
@@ -19,13 +20,22 @@ var (
 	loadScale          = flag.Float64("scale", 0.25, "load of TestStability, as a fraction of the production load")
 )
 
+// A run has up to 600 MB of live heap, and the parallel scenarios each start a run for every core.
+const maxConcurrentRunCount, stabilityMemoryLimit = 12, 12 << 30
+
 func TestStability(t *testing.T) {
-	previous := debug.SetGCPercent(400)
-	t.Cleanup(func() { debug.SetGCPercent(previous) })
+	previousPercent, previousLimit := debug.SetGCPercent(400), debug.SetMemoryLimit(stabilityMemoryLimit)
+	t.Cleanup(func() {
+		debug.SetGCPercent(previousPercent)
+		debug.SetMemoryLimit(previousLimit)
+	})
+	runSlots := make(chan struct{}, min(maxConcurrentRunCount, runtime.GOMAXPROCS(0)))
 	for _, scenario := range StabilityScenarios {
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
 			run := func(seed uint64, trace func(string)) (time.Duration, error) {
+				runSlots <- struct{}{}
+				defer func() { <-runSlots }()
 				if *stabilitySeedCount == 1 {
 					trace = func(line string) { t.Log(line) }
 				}
