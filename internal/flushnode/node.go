@@ -39,7 +39,7 @@ const (
 	gcPercent = 25
 	// maxOpenSegmentCount is the number of inputs that a compaction job requests at once.
 	maxOpenSegmentCount = 16
-	// maxStartingShards limits the shards that call the meta or log nodes for the start of their epochs. Thousands at once would
+	// maxStartingShards limits the shards that read their heads for the start of their epochs. Thousands at once would
 	// delay the renewals of every node's lease, and each loss of a lease moves more shards (journal/many-elections.md).
 	maxStartingShards = 32
 	// maxEncodingBytes limits the segment batches that concurrent uploads build beside their write buffers.
@@ -55,7 +55,6 @@ type flushNode struct {
 	budget             *memoryBudget
 	encodingBytes      *semaphore.Weighted
 	uploadPermits      *semaphore.Weighted
-	fencePermits       *semaphore.Weighted
 	inheritancePermits *semaphore.Weighted
 	metrics            metrics
 	records            *checkpointRecorder
@@ -98,7 +97,6 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		budget:             newMemoryBudget(int64(config.BufferLimit)),
 		encodingBytes:      semaphore.NewWeighted(maxEncodingBytes),
 		uploadPermits:      semaphore.NewWeighted(int64(config.UploadConcurrency)),
-		fencePermits:       semaphore.NewWeighted(maxStartingShards),
 		inheritancePermits: semaphore.NewWeighted(maxStartingShards),
 		compactionConfig:   config.buildCompactionConfig(runtime.MemoryLimit, runtime.DataDirectory),
 		dropCleanupNeeded:  wait.NewSignal(),

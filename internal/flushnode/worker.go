@@ -88,10 +88,6 @@ func (w *shardWorker) fenceShard(ctx context.Context) (manifest.Manifest, error)
 	if _, err := runtime.Catalog.Sync(ctx); err != nil {
 		return manifest.Manifest{}, err
 	}
-	if err := w.node.fencePermits.Acquire(ctx, 1); err != nil {
-		return manifest.Manifest{}, err
-	}
-	defer w.node.fencePermits.Release(1)
 	// Safety does not depend on this check. It keeps a node with an outdated placement from fencing the real owner.
 	if !w.node.isAssigned(runtime.Catalog.GetState(), w.id) {
 		return manifest.Manifest{}, errors.New("the shard is not assigned to this node")

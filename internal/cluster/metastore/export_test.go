@@ -35,18 +35,36 @@ func (s *Store) ReplayEvents(events []*clientv3.Event) (history []*CatalogState)
 // CancelCalls ends the calls and watches, as a change of endpoint does.
 func (s *Store) CancelCalls() { s.etcd.endpoints.cancelCalls(s.etcd.endpoints.selected.Load().client) }
 
-// PauseKeyReads takes all permits of the keyReader, which must be idle.
-func (s *Store) PauseKeyReads() (resume func()) {
-	s.keyReader.permits.TryAcquire(maxRunningReadBatches)
-	return func() { s.keyReader.permits.Release(maxRunningReadBatches) }
+// PausedBatcher holds all permits of an operationBatcher.
+type PausedBatcher struct {
+	batcher     *operationBatcher
+	permitCount int64
 }
 
-// CountOpenBatchKeys returns the size of the batch that the keyReader is filling.
-func (s *Store) CountOpenBatchKeys() int {
-	s.keyReader.mutex.Lock()
-	defer s.keyReader.mutex.Unlock()
-	if s.keyReader.openBatch == nil {
+// PauseKeyReads requires that no read is running.
+func (s *Store) PauseKeyReads() PausedBatcher {
+	return pauseBatcher(s.keyReader, maxRunningReadBatches)
+}
+
+// PauseFences requires that no fence is running.
+func (s *Store) PauseFences() PausedBatcher {
+	return pauseBatcher(s.fenceWriter, maxRunningFenceBatches)
+}
+
+func pauseBatcher(batcher *operationBatcher, permitCount int64) PausedBatcher {
+	batcher.permits.TryAcquire(permitCount)
+	return PausedBatcher{batcher, permitCount}
+}
+
+// Resume releases the permits.
+func (p PausedBatcher) Resume() { p.batcher.permits.Release(p.permitCount) }
+
+// CountOpenBatchKeys returns the size of the batch that accepts operations.
+func (p PausedBatcher) CountOpenBatchKeys() int {
+	p.batcher.mutex.Lock()
+	defer p.batcher.mutex.Unlock()
+	if p.batcher.openBatch == nil {
 		return 0
 	}
-	return len(s.keyReader.openBatch.operations)
+	return len(p.batcher.openBatch.keys)
 }

@@ -49,7 +49,7 @@ func (s *Store) FenceShard(ctx context.Context, id shard.ID, owner string) (mani
 		if epoch == 0 {
 			operations = append(operations, clientv3.OpPut(fenceKey+firstFenceTimeSuffix, time.Now().UTC().Format(time.RFC3339Nano)))
 		}
-		response, err := s.etcd.commitTransaction(ctx, transaction{
+		response, err := s.fenceWriter.commitTransaction(ctx, fenceKey, transaction{
 			conditions: []clientv3.Cmp{requireNoWriteAfter(fenceKey, fence.Header.Revision), requireNotDropped(id.Collection)},
 			onSuccess:  operations,
 			onFailure:  []clientv3.Op{clientv3.OpGet(formatCollectionKey(tombstonePrefix, id.Collection))},

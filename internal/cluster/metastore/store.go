@@ -55,7 +55,8 @@ type Store struct {
 	// localCopy is nil without Config.LocalCopyPath.
 	localCopy           *localCopy
 	manifestReadPermits *semaphore.Weighted
-	keyReader           *keyReader
+	// Reads have batches of their own, because a transaction without a write needs no disk.
+	keyReader, fenceWriter *operationBatcher
 }
 
 // Open returns a Store without waiting for a connection. The Store outlives ctx, until Close.
@@ -72,7 +73,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		readWallClock:       time.Now,
 		manifestReadPermits: semaphore.NewWeighted(maxManifestReads),
 	}
-	store.keyReader = newKeyReader(&store.etcd)
+	store.keyReader, store.fenceWriter = newOperationBatcher(&store.etcd, maxRunningReadBatches), newOperationBatcher(&store.etcd, maxRunningFenceBatches)
 	store.etcd.lifetime, store.etcd.cancel = context.WithCancel(SkipConfirmation(context.WithoutCancel(ctx)))
 	if config.ReadLogGeneration != nil {
 		store.etcd.confirmation = &termConfirmation{readLogGeneration: config.ReadLogGeneration, lock: semaphore.NewWeighted(1)}
