@@ -47,7 +47,8 @@ func (d *epochDriver) run(ctx context.Context) error {
 	defer d.releaseResources()
 	d.index = d.worker.collection.index.OpenShard(ctx, d.worker.id.Index, d.machine.GetManifest(), d.machine.GetKeyCache())
 	if d.machine.GetManifest().Epoch > 1 {
-		d.actions.Go(func() { d.sealInheritedRows(ctx) })
+		checkpoint := d.machine.GetFlushedPosition()
+		d.actions.Go(func() { d.sealInheritedRows(ctx, checkpoint) })
 	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -67,7 +68,7 @@ func (d *epochDriver) run(ctx context.Context) error {
 const inheritanceTimeout = 5 * time.Second
 
 // sealInheritedRows requests a seal of the rows that earlier owners have left in the log, as soon as they may be a seal interval old.
-func (d *epochDriver) sealInheritedRows(ctx context.Context) {
+func (d *epochDriver) sealInheritedRows(ctx context.Context, checkpoint uint64) {
 	w := d.worker
 	var inheritedHead uint64
 	var firstFenceTime time.Time
@@ -84,7 +85,7 @@ func (d *epochDriver) sealInheritedRows(ctx context.Context) {
 		err := w.node.log.ReadHeads(ctx, w.collection.schema, logclient.HeadsRequest{
 			Shards: []uint32{w.id.Index}, OnHead: func(_ uint32, head uint64) { inheritedHead = head },
 		})
-		if err == nil {
+		if err == nil && inheritedHead > checkpoint {
 			firstFenceTime, _ = w.node.runtime.Meta.GetFirstFenceTime(ctx, w.id) // Without it, the seal is due at once.
 		}
 		return err

@@ -6,6 +6,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
+// A node takes Policy.MaxMovesPerNode flush shards in one round for every shardsPerMoveLimit shards of the cluster. The replays of a
+// round are thus a constant share of all writes. A constant limit would take hundreds of rounds with thousands of shards, and every
+// node's work for a round grows with all of them (journal/many-elections.md).
+const shardsPerMoveLimit = 512
+
 // planFlushOwners moves shards without waiting for the old owner: the new owner fences the old one and replays the log
 // from the checkpoint.
 func planFlushOwners(drafts []draft, state State, policy Policy) {
@@ -26,6 +31,7 @@ func planFlushOwners(drafts []draft, state State, policy Policy) {
 			shards, owners = append(shards, shard), append(owners, nodes.addReplicaSet(draftIndex, names))
 		}
 	}
+	nodes.maxMovesPerNode *= max(len(shards)/shardsPerMoveLimit, 1)
 	for _, owner := range owners {
 		if len(owner.members) == 0 {
 			owner.fillEmpty(1)

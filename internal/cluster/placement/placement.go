@@ -20,8 +20,8 @@ type Policy struct {
 	LogReplicaCount int
 	// QueryReplicaCount is reduced to the number of query nodes that are not draining.
 	QueryReplicaCount int
-	// MaxMovesPerNode limits the replicas that a node builds at once. It also limits the leaderships and
-	// flush shards that a node takes from live nodes in one Plan call.
+	// MaxMovesPerNode limits the replicas that a node builds at once. It also limits the leaderships and,
+	// with shardsPerMoveLimit, the flush shards that a node takes from live nodes in one Plan call.
 	MaxMovesPerNode int
 }
 

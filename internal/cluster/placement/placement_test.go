@@ -265,3 +265,14 @@ func TestRecoveringNodeIsATargetOfRepairsButNotOfRebalancing(t *testing.T) {
 	m.runUntilStable()
 	require.Zero(t, CountAssignments(m.Placements)[m.LogNodes[0].Name])
 }
+
+func TestFlushMovesOfARoundGrowWithTheShardCount(t *testing.T) {
+	for shardCount, expectedCount := range map[uint32]int{256: 8, 4 * shardsPerMoveLimit: 32} {
+		m := newModel(t, 3, 1, shardCount)
+		m.runUntilStable()
+		m.addNode(Node{Zone: "0"})
+		m.runRound()
+		counts := m.countByShard(func(shard *metapb.ShardPlacement) []string { return []string{shard.FlushNode} })
+		require.Equal(t, expectedCount, counts[m.FlushNodes[3].Name])
+	}
+}

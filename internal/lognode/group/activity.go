@@ -28,11 +28,13 @@ const (
 type activityState struct {
 	isRequested    atomic.Bool
 	remainingTicks int
-	// appliedIndex and placement are as of the previous tick.
+	// appliedIndex, appliedBytes and placement are as of the previous tick.
 	appliedIndex uint64
+	appliedBytes int64
 	placement    *metapb.Placement
-	// applyTick is the worker's tick at which appliedIndex last changed.
-	applyTick uint64
+	// applyTick and writeTick are the worker's ticks at which appliedIndex and appliedBytes last changed. The entry of an election
+	// changes only the first.
+	applyTick, writeTick uint64
 }
 
 // activate may be called from any goroutine.
@@ -43,6 +45,9 @@ func (g *Group) updateActivity() bool {
 	state, placement := &g.activity, g.collection.placement.Load()
 	if g.state.appliedIndex != state.appliedIndex {
 		state.applyTick = g.worker.tickCount
+	}
+	if g.state.appliedBytes != state.appliedBytes {
+		state.appliedBytes, state.writeTick = g.state.appliedBytes, g.worker.tickCount
 	}
 	if state.isRequested.Swap(false) || g.hasPendingWork() || g.state.appliedIndex != state.appliedIndex || placement != state.placement {
 		state.remainingTicks, state.appliedIndex, state.placement = activeTicks, g.state.appliedIndex, placement
@@ -69,7 +74,7 @@ func (g *Group) isThrottled() bool {
 		return true
 	}
 	isTransferring := g.isServing() && g.leader.transfer.remainingTicks > 0
-	return !g.hasPendingWork() && !isTransferring && g.worker.tickCount-g.activity.applyTick >= activeTicks
+	return !g.hasPendingWork() && !isTransferring && g.worker.tickCount-g.activity.writeTick >= activeTicks
 }
 
 // activateAllGroups follows a change of a peer's availability.

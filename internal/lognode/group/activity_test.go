@@ -27,7 +27,7 @@ func TestThrottledFollowerReplacesAFailedLeaderButNotAResignedOne(t *testing.T) 
 		g.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(1))})
 		g.worker.orderedGroups, g.worker.tickCount = slices.Repeat([]*Group{g}, test.groupCount), activeTicks
 		if test.isWritten {
-			g.activity.applyTick = g.worker.tickCount
+			g.activity.writeTick = g.worker.tickCount
 		}
 		g.router.routes[2].leaderLoad.Store(&peerpb.LeaderLoad{DelaysReturn: true})
 		g.router.routes[2].available.Store(!test.hasLeaderFailed)

@@ -65,7 +65,7 @@ func (e *election) tickWithoutLeader() {
 	if e.group.pendingWriteCount > 0 {
 		return
 	}
-	if e.delayTicks--; e.delayTicks <= -e.getBackoffTicks() && !e.group.raft.HasReady() {
+	if e.delayTicks--; e.delayTicks <= 0 && e.delayTicks <= -e.getBackoffTicks() && !e.group.raft.HasReady() {
 		e.campaign()
 	}
 }

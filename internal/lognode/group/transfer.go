@@ -19,6 +19,9 @@ const (
 	// initialBackoffTicks keeps a new leader from returning the group before a probe has shown why the preferred
 	// leader transferred it.
 	initialBackoffTicks = 10
+	// maxIdleTransfersPerTick paces a worker's returns of throttled groups. No call waits for those, but thousands of elections at
+	// once would delay every write on the three nodes (journal/many-elections.md).
+	maxIdleTransfersPerTick = 4
 	// minSuccessorEligibleDuration is how long the successor of a leader with a slow or full disk must have been eligible.
 	// If all disks are slow, each node seems healthy only for a moment after each write.
 	minSuccessorEligibleDuration = time.Second
@@ -93,6 +96,12 @@ func (l *leader) startTransfer(members []membership.Status) bool {
 	// A replica ignores the request to campaign until it has applied the last membership change.
 	if successor == raft.None || (l.proposals.membershipIndex > g.election.expectedMatch && !isIneligible) {
 		return false
+	}
+	if !mustLeave && g.isThrottled() {
+		if g.worker.idleTransferCount == maxIdleTransfersPerTick {
+			return false
+		}
+		g.worker.idleTransferCount++
 	}
 	l.transfer.remainingTicks = transferTimeoutTicks
 	if !mustLeave {

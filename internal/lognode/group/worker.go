@@ -48,6 +48,8 @@ type Worker struct {
 	dirtyGroups []*Group
 	// leaderlessCount is the number of unfrozen groups that had no leader at the last tick.
 	leaderlessCount int
+	// idleTransferCount is the number of optional transfers of throttled groups in the current tick.
+	idleTransferCount int
 	// noticeQueue includes every messageRouter that holds a commit notice. The notice timer runs while it is not empty.
 	noticeQueue []*messageRouter
 	// These buffers are reused between calls.
@@ -117,7 +119,7 @@ func (w *Worker) removeGroup(g *Group) {
 }
 
 func (w *Worker) tickGroups() {
-	w.tickCount++
+	w.tickCount, w.idleTransferCount = w.tickCount+1, 0
 	needsSuccessors := w.host.isLeaderIneligible()
 	areAllActive, leaderlessCount := w.host.areAllGroupsActive(), 0
 	defer func() { w.leaderlessCount = leaderlessCount }()
