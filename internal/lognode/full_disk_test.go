@@ -1,11 +1,16 @@
 package lognode
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/crashfs"
 )
 
@@ -74,4 +79,78 @@ func TestVoterWithAFullDiskRestartsAndCatchesUp(t *testing.T) {
 	c.waitUntilReady(follower)
 	c.killNode(c.nodes[1])
 	require.Equal(t, head+1, c.appendWrite(collection, newWrite(0, "a")))
+}
+
+// A snapshot holds the retry tables, which here grow to three WAL files. The follower writes it, or receives it if it has missed that growth.
+func TestFollowerOnAFullDiskContinuesAfterALargeSnapshot(t *testing.T) {
+	const fileSize, volumeBytes, rowSize = 64 << 10, 24 * 64 << 10, 20_000
+	for _, areTablesFilledFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("tables_first=", areTablesFilledFirst), func(t *testing.T) {
+			small := crashfs.New()
+			small.SetCapacity(volumeBytes)
+			c := startClusterOnFileSystems(t, fileSize, crashfs.New(), crashfs.New(), small)
+			collection, follower := c.createUnsealedCollection(), c.nodes[2]
+			if areTablesFilledFirst {
+				c.fillRetryTable(collection, 3*fileSize)
+			}
+			for range volumeBytes / rowSize {
+				write := newWrite(0, "key")
+				write.Rows[0].Attributes = make([]byte, rowSize)
+				c.appendWrite(collection, write)
+			}
+			c.requireRunningWhileFull(follower)
+			c.waitUntil("the full voter is not ready", func() bool { return !c.isReady(follower) })
+			if !areTablesFilledFirst {
+				c.fillRetryTable(collection, 3*fileSize)
+			}
+
+			head := c.readHeads(collection)[0]
+			c.advanceCheckpoint(collection, 0, head)
+			c.waitUntilFollowerIsReady(follower)
+			c.killNode(c.nodes[1])
+			require.Equal(t, head+1, c.appendWrite(collection, newWrite(0, "a")))
+		})
+	}
+}
+
+func (c *testCluster) fillRetryTable(collection *metapb.Collection, encodedBytes int) {
+	const batchSize = 200
+	for range encodedBytes / retrytable.EncodedEntrySize / batchSize {
+		writes := make([]logclient.Write, batchSize)
+		for index := range writes {
+			writes[index] = newWrite(0, "key")
+		}
+		for _, result := range c.client.Append(c.newContext(), collection, writes) {
+			require.Nil(c.t, result.Err)
+		}
+	}
+}
+
+// The volume of three files cannot hold the previous snapshot, the next one and any entries.
+func TestFollowerOutlastsRetryTablesThatItsVolumeCannotHold(t *testing.T) {
+	const fileSize = 64 << 10
+	small := crashfs.New()
+	small.SetCapacity(3*fileSize + fileSize/2)
+	c := startClusterOnFileSystems(t, fileSize, crashfs.New(), crashfs.New(), small)
+	collection, follower := c.createUnsealedCollection(), c.nodes[2]
+	var head uint64
+	for range 6 {
+		c.fillRetryTable(collection, fileSize/3)
+		head = c.readHeads(collection)[0]
+		c.advanceCheckpoint(collection, 0, head)
+		time.Sleep(group.MaintenanceInterval)
+	}
+	c.waitUntil("the full voter is not ready", func() bool { return !c.isReady(follower) })
+
+	small.SetCapacity(24 * fileSize)
+	c.waitUntilFollowerIsReady(follower)
+	c.killNode(c.nodes[1])
+	require.Equal(t, head+1, c.appendWrite(collection, newWrite(0, "a")))
+}
+
+func (c *testCluster) waitUntilFollowerIsReady(n *testNode) {
+	c.waitUntil(n.name+" is ready", func() bool {
+		require.Empty(c.t, n.result, "%s has exited", n.name)
+		return c.isReady(n)
+	})
 }

@@ -77,7 +77,7 @@ func (a *admissionControl) getDiskHeadroom() int64 {
 
 // getFreeDiskBytes returns 0 if the WAL has no space for a record of size bytes, as it can on a volume with less than one free file.
 func (a *admissionControl) getFreeDiskBytes(size int64) int64 {
-	if !a.usage.hasWALSpace(size) {
+	if !a.usage.hasRecordSpace(size) {
 		return 0
 	}
 	return a.usage.FreeDiskBytes.Load()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
 )
 
 // Admission control sees only the writes that a leader takes. Two more rules keep replication from filling a disk, on which the
@@ -17,7 +18,7 @@ import (
 
 // walSpace is the space that the WAL has for records. It is safe for concurrent use.
 type walSpace struct {
-	// limitBytes excludes half a file, which is kept for votes, snapshots and the frames that release files.
+	// limitBytes excludes half a file, which is kept for votes, small snapshots and the frames that release files.
 	// fileSize is 0 for a log that has no files.
 	limitBytes, fileSize atomic.Int64
 	// acceptedBytes counts the records that followers have taken and not stored yet.
@@ -34,7 +35,13 @@ func (h *Host) IsDroppingAppends() bool {
 	return h.GetUptime() < time.Duration(h.Usage.walSpace.droppingUntil.Load())
 }
 
-// hasWALSpace reports whether size more bytes of records fit in the WAL, after those that are not stored yet.
+// hasRecordSpace reports whether size more bytes of records leave space for the snapshots that will truncate them. Those hold
+// the retry tables, and no file is released until every group has written one (journal/bugs/log-large-snapshot-on-full-disk.md).
+func (u *NodeUsage) hasRecordSpace(size int64) bool {
+	return u.hasWALSpace(size + u.RetryEntryCount.Load()*retrytable.EncodedEntrySize)
+}
+
+// hasWALSpace reports whether size more bytes fit in the WAL, after those that are not stored yet.
 func (u *NodeUsage) hasWALSpace(size int64) bool {
 	size += u.walSpace.acceptedBytes.Load() + u.QueuedBytes.Load()
 	fileSize := u.walSpace.fileSize.Load()
@@ -56,7 +63,18 @@ func (g *Group) acceptRecords(message *raftpb.Message) bool {
 		return true
 	}
 	size := int64(GetPayloadSize(message))
-	if !g.host.Usage.hasWALSpace(size) {
+	return g.reserveWALSpace(size, g.host.Usage.hasRecordSpace(size))
+}
+
+// acceptSnapshot is acceptRecords for a leader's snapshot, whose retry tables can be far larger than this replica's.
+// One that fits in the half file outside limitBytes needs no reservation.
+func (g *Group) acceptSnapshot(message *raftpb.Message) bool {
+	size, usage := int64(GetPayloadSize(message)), &g.host.Usage
+	return size <= usage.walSpace.fileSize.Load()/2 || g.reserveWALSpace(size, usage.hasWALSpace(size))
+}
+
+func (g *Group) reserveWALSpace(size int64, hasSpace bool) bool {
+	if !hasSpace {
 		g.host.Usage.walSpace.droppingUntil.Store(int64(g.host.GetUptime() + droppedAppendLifetime))
 		return false
 	}

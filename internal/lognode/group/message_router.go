@@ -132,6 +132,9 @@ func (m *messageRouter) receiveMessage(sender *Peer, message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgSnap:
+		if !g.acceptSnapshot(message) {
+			return
+		}
 		m.includeRecipient(message.Snapshot)
 	case raftpb.MsgHeartbeat:
 		if err := m.checkAcknowledgedLog(message); err != nil {
