@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
@@ -41,7 +40,7 @@ func TestShardsThatStartTogetherBoundTheirCallsToTheMetaNodes(t *testing.T) {
 	}
 	server.PutPlacement(t, schema.Id, placement)
 
-	n := &flushNode{runtime: &node.Runtime{Config: node.Config{Name: "flush-0"}, Meta: store, Catalog: server.Catalog}, fencePermits: semaphore.NewWeighted(maxStartingShards)}
+	n := &flushNode{runtime: &node.Runtime{Config: node.Config{Name: "flush-0"}, Meta: store, Catalog: server.Catalog}}
 	var fences errgroup.Group
 	for index := range uint32(shardCount) {
 		fences.Go(func() error {

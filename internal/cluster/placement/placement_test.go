@@ -267,8 +267,8 @@ func TestRecoveringNodeIsATargetOfRepairsButNotOfRebalancing(t *testing.T) {
 }
 
 func TestFlushMovesOfARoundGrowWithTheShardCount(t *testing.T) {
-	for shardCount, expectedCount := range map[uint32]int{256: 8, 4 * shardsPerMoveLimit: 32} {
-		m := newModel(t, 3, 1, shardCount)
+	for shardCount, expectedCount := range map[int]int{256: 8, 4 * shardsPerMoveLimit: 32} {
+		m := newModel(t, 3, 1, slices.Repeat([]uint32{8}, shardCount/8)...)
 		m.runUntilStable()
 		m.addNode(Node{Zone: "0"})
 		m.runRound()
