@@ -351,7 +351,7 @@ The [journal](../README.md) has the design decisions.
 | [shared-client-late-rows](shared-client-late-rows.md) | An unknown row replaced a later write of a shared client; no stale read | Superseded by [client-key-fence](../client-key-fence.md) |
 | [alias-rollback-during-switch](alias-rollback-during-switch.md) | A rollback during a pending alias switch succeeded without an effect | Fixed |
 | [alias-late-attempt-announces-again](alias-late-attempt-announces-again.md) | An abandoned alias switch without a call ID undid a later rollback | Fixed |
-| [log-large-snapshot-on-full-disk](log-large-snapshot-on-full-disk.md) | A large snapshot stops a follower on a full disk | Open |
+| [log-large-snapshot-on-full-disk](log-large-snapshot-on-full-disk.md) | A large snapshot stopped a follower on a full disk | Fixed |
 | [null-list-elements](null-list-elements.md) | A list lost its null elements | Fixed |
 | [planted-monotonic-read](planted-monotonic-read.md) | A history checker seemed to miss a read that preceded an earlier one | Disproved |
 | [meta-peer-backoff](meta-peer-backoff.md) | The meta nodes had no quorum for a minute after a partition | Fixed |

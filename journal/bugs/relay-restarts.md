@@ -26,7 +26,8 @@ The backoff only made each stay on a relay longer.
 **Fix.** A client's keepalive timeout is 20 s, and its handshake restores the user timeout of 2 s. A broken link still ends a connection as before, because nothing acknowledges the ping's packet. The message now takes 24.5 s on the simulated clock.
 
 **Cost.** An idle connection to a paused node closes after 30 s instead of 12 s. The failure detectors do not wait for that. A send queue of over 20 s still restarts a message, and `TestLargeMessageOutlastsASendQueueOfThirtySeconds` is expected to fail.
-That takes a link below 0.4 MB/s behind 8 MiB. We tried no fix: a longer timeout only moves the limit, and keeps connections to paused nodes longer.
+That takes a link below 0.4 MB/s behind 8 MiB. A keepalive timeout of 60 s, as long as the longest write, did not make the test pass: the relay's longest ping timeout of 32 s then restarts the message.
+Raising that too only moves the limit, and the link would notice neither a hung relay nor a healed direct route for a minute. The cause is that of the [second hung relay](#open-a-second-hung-relay), and so is the only real fix.
 The server's timeout is unchanged, because gRPC sets that socket option after its last hook, and a log client pings while it receives a large response.
 
 **Tests.** `TestLargeMessageOutlastsTheKeepaliveInterval` failed without the fix. `TestBothEndsOfANodeConnectionHaveTheUserTimeout` covers the socket option.

@@ -18,4 +18,10 @@ Slow bodies therefore used more credits than their throughput earned, and the th
 | HTTP, 2,000 callers | 56, 67, 65 | 52, 77, 57 | 296, 235, 255 | 420, 436, 296 | 1, 0, 0 | 0, 6, 2 |
 
 **Open.** Bodies that never arrive earn no throughput. Once they exceed both 16 credits and 8 MiB in 150 ms, they still start an overload: `TestFrequentStalledSendersCauseNoRefusalBesideAnIdleLog`.
-A fix must tell a stalled sender from a saturated gateway, for example by the gateway's run queue. That was not tried.
+A fix must tell a stalled sender from a saturated gateway. These options were rejected on paper:
+
+| Option | Reason |
+|---|---|
+| Count a body only briefly while the log and the cores are idle | A thin link, or a CPU quota, looks the same. More credits would there make every body time out |
+| Stop counting a body once a later one has arrived | It passes the test only because a fast insert arrives every 50 ms, and on a saturated gateway bodies overtake each other at random |
+| Share the credits among the senders' addresses | A load balancer hides those |

@@ -17,4 +17,7 @@ Streamed inserts take no credit, and still pass unlimited in those two windows.
 | The first window with queueing sets the limit | 129 |
 | Windows of 25 ms | 92 |
 
+**Still open.** Ignoring a first window that has a gap between completions would pass the test, but real logs [complete in bursts](../queue-delay-limit.md#real-logs-complete-in-bursts), so it would rarely apply.
+The fix of the cause is that streamed inserts wait for credits too, which would also remove `bypassBytes`. It needs a wait that blocks no other collection's writes on the stream. Neither was built.
+
 **Tests.** `TestTenfoldSurgeQueuesForLessThanASecond`, and the expected failure `TestTenfoldSurgeWithoutCreditsQueuesForLessThanASecond`.
