@@ -13,7 +13,7 @@ import (
 
 const (
 	// The codes of fillStepRowCount rows take a few milliseconds. Up to maxFillWorkerCount workers run such steps.
-	fillStepRowCount, maxFillWorkerCount = 50_000, 4
+	fillStepRowCount, maxFillWorkerCount = 50_000, 2
 	// A record is applied within about recordRetryDelay of its addition to the lists.
 	recordRetryDelay = 5 * time.Millisecond
 )
@@ -23,8 +23,7 @@ type codeFill struct {
 	column *codedColumn
 	// shardIndexes is postings.CodeFiller.ShardIndexes.
 	shardIndexes []int
-	// readers holds values of type *termindex.BucketReader.
-	readers sync.Pool
+	reader       *termindex.BucketReader
 	// shards is indexed by shard, and is zero for one that the pass omits. mutex guards minApplied and hasFailed.
 	shards []filledShard
 	mutex  sync.Mutex
@@ -72,8 +71,7 @@ func (g *codebookLists) fillColumn(column *codedColumn) {
 }
 
 func (g *codebookLists) startFill(column *codedColumn) *codeFill {
-	fill := &codeFill{column: column, shards: make([]filledShard, len(column.coverage))}
-	fill.readers.New = func() any { return column.terms.NewBucketReader(column.buckets) }
+	fill := &codeFill{column: column, reader: column.terms.NewBucketReader(column.buckets), shards: make([]filledShard, len(column.coverage))}
 	deadline := time.Now().Add(checkInterval)
 	for _, s := range g.collection.listShards() {
 		// A shard is listed twice while its previous load is being closed.
@@ -107,8 +105,7 @@ func (g *codebookLists) waitUntilApplied(s *Shard, position uint64, deadline tim
 // runStep fills the lists in [firstList, endList).
 func (f *codeFill) runStep(lists *postings.Lists, firstList, endList int) {
 	defer lists.BeginSearch().EndRead()
-	views, reader := make([]*replica.View, len(f.shards)), f.readers.Get().(*termindex.BucketReader)
-	defer f.readers.Put(reader)
+	views := make([]*replica.View, len(f.shards))
 	for index := range f.shards {
 		if shard := &f.shards[index]; shard.shard != nil {
 			if view, isLoaded := shard.shard.acquireView(); isLoaded {
@@ -118,7 +115,7 @@ func (f *codeFill) runStep(lists *postings.Lists, firstList, endList int) {
 	}
 	defer f.releaseViews(views)
 	filler := postings.CodeFiller{ShardIndexes: f.shardIndexes, ReadCodes: func(rows []termindex.RowID, codes []uint8) {
-		reader.ReadBuckets(rows, codes)
+		f.reader.ReadBuckets(rows, codes)
 		for index, row := range rows {
 			if shardIndex := row.GetShardIndex(); codes[index] == 0 && views[shardIndex] != nil && row.GetPosition() <= f.shards[shardIndex].end {
 				codes[index] = f.readStoredCode(views[shardIndex], row)

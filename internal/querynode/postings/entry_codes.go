@@ -1,11 +1,6 @@
 package postings
 
-import (
-	"slices"
-	"sync/atomic"
-
-	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
-)
+import "sync/atomic"
 
 // MaxCodeColumnCount is the number of CodeColumns that can be open at once.
 const MaxCodeColumnCount = 5
@@ -20,10 +15,9 @@ type RowCodes [MaxCodeColumnCount]uint8
 // entry, unless a sweep has created that during the fill. An entry keeps the codes of the members that have left it.
 type CodeColumn struct {
 	index int
-	// listBits has listWordCount words for each code, with a bit for each list that has had it. A list beyond those counts for every code.
-	listBits      []atomic.Uint64
-	listWordCount int
-	byteCount     atomic.Int64
+	// Bit list%64 of listBits[list/64][code-1] is set once list has had code. A list beyond those counts for every code.
+	listBits  [][CodeCount]atomic.Uint64
+	byteCount atomic.Int64
 }
 
 // GetIndex returns the column's index in RowCodes.
@@ -37,8 +31,7 @@ func (l *Lists) OpenCodeColumn() *CodeColumn {
 	const spareListCount = 4096
 	for index := range l.codeColumns {
 		if l.codeColumns[index].Load() == nil {
-			c := &CodeColumn{index: index, listWordCount: (l.codebook.ListCount()*3/2 + spareListCount) / 64}
-			c.listBits = make([]atomic.Uint64, CodeCount*c.listWordCount)
+			c := &CodeColumn{index: index, listBits: make([][CodeCount]atomic.Uint64, (l.codebook.ListCount()*3/2+spareListCount)/64)}
 			c.byteCount.Store(int64(getCapacitySize(c.listBits)))
 			l.codeColumns[index].Store(c)
 			return c
@@ -76,9 +69,9 @@ func (c *CodeColumn) addCodes(entry listedEntry, codes ...uint8) (isChanged bool
 		entry.state.codes[c.index].Store(table)
 		c.byteCount.Add(table.getByteCount() - previous.getByteCount())
 	}
-	if wordIndex, bit := int(entry.list.index/64), uint64(1)<<(entry.list.index%64); isChanged && wordIndex < c.listWordCount {
+	if wordIndex, bit := int(entry.list.index/64), uint64(1)<<(entry.list.index%64); isChanged && wordIndex < len(c.listBits) {
 		for _, code := range codes {
-			if word := &c.listBits[int(code-1)*c.listWordCount+wordIndex]; word.Load()&bit == 0 {
+			if word := &c.listBits[wordIndex][code-1]; word.Load()&bit == 0 {
 				word.Or(bit)
 			}
 		}
@@ -143,121 +136,5 @@ func (l *Lists) updateSecondGroupEntry(second secondGroupEntry, update func(list
 	// The ID may belong to another group by now, in another list with the same index.
 	if at := location(second.group.second.Load()); at.getList() == second.list && at.getIndex() < int(target.state.Load().entryCount.Load()) {
 		update(target.getEntry(at.getIndex()))
-	}
-}
-
-// CodeFiller gives codes to rows that were added without one. It holds the buffers of one goroutine.
-type CodeFiller struct {
-	// ShardIndexes is indexed by slot, and is negative for one whose rows need no code. It may be shorter than the number of slots.
-	ShardIndexes []int
-	// ReadCodes writes the code of each of rows, or 0.
-	ReadCodes func(rows []termindex.RowID, codes []uint8)
-
-	stored []storedRow
-	rows   []termindex.RowID
-	codes  []uint8
-}
-
-// FillCodes adds the codes of the rows that list has now. The caller must be within BeginSearch.
-func (l *Lists) FillCodes(column *CodeColumn, list uint32, filler *CodeFiller) {
-	target := l.getList(list)
-	target.rewriteMutex.Lock()
-	defer target.rewriteMutex.Unlock()
-	filler.readCodes(l, target)
-	for stored, codes := filler.stored, filler.codes; len(stored) > 0; {
-		count := 1
-		for count < len(stored) && stored[count].entryIndex == stored[0].entryIndex {
-			count++
-		}
-		if entryCodes := removeRepeatedCodes(codes[:count]); len(entryCodes) > 0 {
-			target.mutex.Lock()
-			first := target.getEntry(stored[0].entryIndex)
-			column.addCodes(first, entryCodes...)
-			second := l.findSecondGroupEntry(first)
-			target.mutex.Unlock()
-			l.updateSecondGroupEntry(second, func(entry listedEntry) { column.addCodes(entry, entryCodes...) })
-		}
-		stored, codes = stored[count:], codes[count:]
-	}
-}
-
-func (f *CodeFiller) readCodes(l *Lists, target *list) {
-	f.stored, f.rows = l.appendStoredRows(f.stored[:0], target.state.Load()), f.rows[:0]
-	f.stored = slices.DeleteFunc(f.stored, func(stored storedRow) bool {
-		return int(stored.row.getSlot()) >= len(f.ShardIndexes) || f.ShardIndexes[stored.row.getSlot()] < 0
-	})
-	for _, stored := range f.stored {
-		f.rows = append(f.rows, termindex.NewRowID(uint32(f.ShardIndexes[stored.row.getSlot()]), stored.row.getPosition()))
-	}
-	f.codes = slices.Grow(f.codes[:0], len(f.rows))[:len(f.rows)]
-	f.ReadCodes(f.rows, f.codes)
-}
-
-// removeRepeatedCodes also removes 0.
-func removeRepeatedCodes(codes []uint8) []uint8 {
-	isSeen, kept := [4]uint64{1}, codes[:0]
-	for _, code := range codes {
-		if word, bit := &isSeen[code/64], uint64(1)<<(code%64); *word&bit == 0 {
-			*word, kept = *word|bit, append(kept, code)
-		}
-	}
-	return kept
-}
-
-// codeSelection is the entries with one of some codes.
-type codeSelection struct {
-	// column is nil unless a Selection uses codes.
-	column   *CodeColumn
-	accepted acceptedCodes
-	// listBits is the union of those of the codes.
-	listBits []uint64
-}
-
-// SelectCodes is StartSelection for the entries with one of codes, which ascend and are at least one. Rows cannot be added to the result.
-func (s *Searcher) SelectCodes(column *CodeColumn, codes []uint8) *Selection {
-	selection := &s.finder.refiner.scanner.ownSelection
-	selected := &selection.codes
-	selection.isAll, selected.column = false, column
-	selected.accepted.assignCodes(codes)
-	selected.listBits = append(selected.listBits[:0], make([]uint64, column.listWordCount)...)
-	listBits := selected.listBits[:min(column.listWordCount, s.finder.refiner.scanner.lists.codebook.ListCount()/64+1)]
-	for _, code := range codes {
-		words := column.listBits[int(code-1)*column.listWordCount:][:len(listBits)]
-		for index := range words {
-			listBits[index] |= words[index].Load()
-		}
-	}
-	return selection
-}
-
-func (s *codeSelection) hasList(list uint32) bool {
-	return int(list/64) >= len(s.listBits) || s.listBits[list/64]>>(list%64)&1 != 0
-}
-
-// prefetchLists overlaps the cache misses of restrictMasks for up to listGroupSize lists. The result only keeps the loads.
-func (s *codeSelection) prefetchLists(lists []loadedList) (sum byte) {
-	if s.column == nil {
-		return 0
-	}
-	var tables [listGroupSize]*codeTable
-	for index := range lists {
-		tables[index] = lists[index].state.codes[s.column.index].Load()
-	}
-	for _, table := range tables[:len(lists)] {
-		sum += byte(len(table.getPages()))
-	}
-	for _, table := range tables[:len(lists)] {
-		sum += table.prefetch(&s.accepted)
-	}
-	return sum
-}
-
-// restrictMasks is that of Selection.
-func (s *codeSelection) restrictMasks(state *listState, masks []uint64) {
-	var buffer [maxComparedPageCount]uint64
-	selected := slices.Grow(buffer[:0], len(masks))[:len(masks)]
-	state.codes[s.column.index].Load().selectEntries(&s.accepted, selected)
-	for index := range masks {
-		masks[index] &= selected[index]
 	}
 }

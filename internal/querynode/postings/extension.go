@@ -109,7 +109,10 @@ func (l *Lists) appendRows(rows []ListedRow, list uint32, isIncluded func(factor
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
 	state := target.state.Load()
-	for _, stored := range l.appendStoredRows(nil, state) {
+	buffers := l.buffers.Get().(*entryBuffers)
+	defer l.buffers.Put(buffers)
+	buffers.rows = l.appendStoredRows(buffers.rows[:0], state)
+	for _, stored := range buffers.rows {
 		factor := l.codebook.GetFirstFactor(l.layout.getListBlock(state, stored.entryIndex), stored.entryIndex%ivf.BlockRowCount)
 		if stored.member != nil {
 			factor = stored.member.factor[:]

@@ -25,7 +25,9 @@ type entryBuffers struct {
 	encoded, derived []byte
 	values           []float32
 	pattern          ivf.SignPattern
-	prefetchSink     byte
+	// rows is for appendStoredRows, and removedRows for a copy of that.
+	rows, removedRows []storedRow
+	prefetchSink      byte
 }
 
 func newEntryBuffers(codebook *ivf.Codebook) *entryBuffers {

@@ -119,8 +119,9 @@ func (l *Lists) rewriteList(target *list, plan rewritePlan) listRewrite {
 	r.buffers.stored.List = target.index
 	var removed []storedRow
 	if plan.findRemovedRows != nil {
-		rows := l.appendStoredRows(nil, target.state.Load())
-		removed = plan.findRemovedRows(target, slices.Clone(rows))
+		rows := l.appendStoredRows(r.buffers.rows[:0], target.state.Load())
+		r.buffers.rows, r.buffers.removedRows = rows, append(r.buffers.removedRows[:0], rows...)
+		removed = plan.findRemovedRows(target, r.buffers.removedRows)
 		r.electRepresentatives(rows, removed)
 	}
 	if len(removed) > 0 || len(r.representatives) > 0 || hasStaleEntries || plan.resetsLocations {

@@ -102,25 +102,19 @@ func (b *Buckets) ListBuckets(bounds []string) (buckets []uint8) {
 	return buckets
 }
 
-// BucketReader finds the buckets of rows in the files of the index, without reading the rows. It is not safe for concurrent use.
+// BucketReader finds the buckets of rows in the files of the index, without reading the rows. It is safe for concurrent use.
 type BucketReader struct {
 	collection *Collection
 	buckets    *Buckets
-	// segments holds those that the reader has met. It does not retain their files.
-	segments map[*segment]*segmentBuckets
-}
-
-type segmentBuckets struct {
-	// firstOrdinals[i] is the ordinal of the first term from Buckets.starts[i] on.
-	firstOrdinals []uint32
-	// rowNumbers[i] is that of the row at rowIndexes[i] of the running call.
-	rowNumbers []uint32
-	rowIndexes []int
+	mutex      sync.Mutex
+	// rowBuckets has a byte for each row number of the segments that the reader has met. Reading those in order costs a tenth as much
+	// as reading single rows. It does not retain their files.
+	rowBuckets map[*segment][]uint8
 }
 
 // NewBucketReader takes a result of ChooseBuckets.
 func (c *Collection) NewBucketReader(buckets *Buckets) *BucketReader {
-	return &BucketReader{c, buckets, map[*segment]*segmentBuckets{}}
+	return &BucketReader{collection: c, buckets: buckets, rowBuckets: map[*segment][]uint8{}}
 }
 
 // ReadBuckets writes the bucket of each of rows, or 0 if no intact file has the row. The caller has acquired views with the rows.
@@ -132,38 +126,54 @@ func (r *BucketReader) ReadBuckets(rows []RowID, buckets []uint8) {
 }
 
 func (r *BucketReader) readSegments(current *layout, rows []RowID, buckets []uint8) {
-	routes, segments := current.getRoutes(), make([]*segmentBuckets, len(current.segments))
+	routes, rowBuckets := current.getRoutes(), make([][]uint8, len(current.segments))
 	for index, s := range current.segments {
-		segments[index] = r.openSegment(s.segment)
+		rowBuckets[index] = r.loadSegment(s.segment)
 	}
-	for index, row := range rows {
-		if route := routes.findRoute(row); route != nil {
-			if rowNumber, isFound := current.findRowNumber(route, row.GetPosition()); isFound {
-				target := segments[route.segmentIndex]
-				target.rowNumbers, target.rowIndexes = append(target.rowNumbers, rowNumber), append(target.rowIndexes, index)
+	var absentBucket uint8
+	// The second loop overlaps the cache misses of a batch.
+	var addresses [maxTestedRowCount]*uint8
+	for batch := range slices.Chunk(rows, len(addresses)) {
+		for index, row := range batch {
+			addresses[index] = &absentBucket
+			if route := routes.findRoute(row); route != nil {
+				if rowNumber, isFound := current.findRowNumber(route, row.GetPosition()); isFound {
+					addresses[index] = &rowBuckets[route.segmentIndex][rowNumber]
+				}
 			}
 		}
-	}
-	for segmentIndex, s := range segments {
-		current.segments[segmentIndex].ReadOrdinals(s.rowNumbers)
-		// A row that the file omits has ordinal 0, which precedes every bucket.
-		for index, ordinal := range s.rowNumbers {
-			bucket, _ := slices.BinarySearch(s.firstOrdinals, ordinal+1)
-			buckets[s.rowIndexes[index]] = uint8(bucket)
+		for index := range batch {
+			buckets[index] = *addresses[index]
 		}
+		buckets = buckets[len(batch):]
 	}
 }
 
-// openSegment returns a value without rows.
-func (r *BucketReader) openSegment(s *segment) *segmentBuckets {
-	opened := r.segments[s]
-	if opened == nil {
-		opened = &segmentBuckets{}
-		for _, start := range r.buckets.starts {
-			opened.firstOrdinals = append(opened.firstOrdinals, s.NewCursor(start).GetOrdinal())
-		}
-		r.segments[s] = opened
+func (r *BucketReader) loadSegment(s *segment) []uint8 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if rowBuckets, isLoaded := r.rowBuckets[s]; isLoaded {
+		return rowBuckets
 	}
-	opened.rowNumbers, opened.rowIndexes = opened.rowNumbers[:0], opened.rowIndexes[:0]
-	return opened
+	// A row that the file omits has ordinal 0, which precedes every bucket.
+	ordinalBuckets, end := make([]uint8, s.GetTermCount()+1), s.GetTermCount()+1
+	for index, start := range slices.Backward(r.buckets.starts) {
+		for first := s.NewCursor(start).GetOrdinal(); end > first; end-- {
+			ordinalBuckets[end-1] = uint8(index + 1)
+		}
+	}
+	rowBuckets := make([]uint8, s.GetRowCount())
+	var buffer [1024]uint32
+	for start := 0; start < len(rowBuckets); start += len(buffer) {
+		ordinals := buffer[:min(len(buffer), len(rowBuckets)-start)]
+		for index := range ordinals {
+			ordinals[index] = uint32(start + index)
+		}
+		s.ReadOrdinals(ordinals)
+		for index, ordinal := range ordinals {
+			rowBuckets[start+index] = ordinalBuckets[ordinal]
+		}
+	}
+	r.rowBuckets[s] = rowBuckets
+	return rowBuckets
 }
