@@ -72,6 +72,7 @@ type shardIndexSet struct {
 func (n *queryNode) startIndexes(ctx context.Context, schema *metapb.Collection, space vector.Space, state *metastore.CatalogState) *collectionIndexSet {
 	vectors := n.vectorIndexes.StartCollection(ctx, schema, space, state.Indexes[schema.Id])
 	terms := n.termIndexes.StartCollection(ctx, schema, n.cache.GetTermDirectory(schema.Id), state.Indexes[schema.Id])
+	vectors.SetTerms(terms)
 	return &collectionIndexSet{all: []CollectionIndex{vectors, terms}, vectors: vectors, terms: terms, fullPassSlot: make(chan struct{}, 1)}
 }
 

@@ -68,7 +68,7 @@ func (f *listFilter) selectCodes(maxRequestedShare float64) (isSelected bool) {
 		if f.selection = f.search.SelectCodes(operand); f.selection != nil {
 			return true
 		} else if f.lookup.matches.EstimateShare(operand) <= maxRequestedShare {
-			f.search.RequestCodes(f.lookup.terms, operand.Column)
+			f.search.RequestCodes(operand.Column)
 		}
 	}
 	return false

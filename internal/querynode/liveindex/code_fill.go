@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// The codes of fillStepRowCount rows take a few milliseconds. Up to maxFillWorkerCount workers run such steps.
-	fillStepRowCount, maxFillWorkerCount = 50_000, 2
+	// The codes of fillStepRowCount rows take a few milliseconds. urgentWorkerCount workers run such steps while searches lack the codes.
+	fillStepRowCount, urgentWorkerCount = 50_000, 2
 	// A record is applied within about recordRetryDelay of its addition to the lists.
 	recordRetryDelay = 5 * time.Millisecond
 )
@@ -37,13 +37,13 @@ type filledShard struct {
 // fillColumn covers the loaded shards whose rows lack codes. A later call tries again for a shard that it cannot read.
 //
 // A row that moves meanwhile gets its code from moveRow, so the pass may ignore changes of the extensions that begin after it.
-func (g *codebookLists) fillColumn(column *codedColumn) {
+func (g *codebookLists) fillColumn(column *codedColumn, maxWorkerCount int) {
 	fill := g.startFill(column)
 	if len(fill.shardIndexes) == 0 {
 		return
 	}
 	workers := g.collection.getSearchCoreWorkers()
-	workers.Count = min(workers.Count, maxFillWorkerCount)
+	workers.Count = min(workers.Count, maxWorkerCount)
 	for index, set := range *g.writtenLayers.Load() {
 		bounds := []int{0}
 		if index > 0 {
@@ -71,7 +71,7 @@ func (g *codebookLists) fillColumn(column *codedColumn) {
 }
 
 func (g *codebookLists) startFill(column *codedColumn) *codeFill {
-	fill := &codeFill{column: column, reader: column.terms.NewBucketReader(column.buckets), shards: make([]filledShard, len(column.coverage))}
+	fill := &codeFill{column: column, reader: g.collection.terms.Load().NewBucketReader(column.buckets), shards: make([]filledShard, len(column.coverage))}
 	deadline := time.Now().Add(checkInterval)
 	for _, s := range g.collection.listShards() {
 		// A shard is listed twice while its previous load is being closed.

@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
 const (
@@ -54,9 +55,11 @@ type codebookLists struct {
 	// interruptMaintenance ends the context of the current round of maintainLists.
 	interruptMaintenance atomic.Pointer[context.CancelFunc]
 
-	// codedColumns is nil until the first of columnRequests.
-	codedColumns   atomic.Pointer[codedColumnSet]
-	columnRequests chan columnRequest
+	// codedColumns is nil until the first is opened.
+	codedColumns atomic.Pointer[codedColumnSet]
+	// codeMutex serializes the changes of codedColumns.
+	codeMutex      sync.Mutex
+	columnRequests chan termquery.Column
 
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -74,7 +77,7 @@ type codebookLists struct {
 }
 
 func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook) *codebookLists {
-	g := &codebookLists{collection: c, id: loaded.id, base: loaded.codebook.ListLayers()[0], createTime: time.Now(), columnRequests: make(chan columnRequest, minRequestCount)}
+	g := &codebookLists{collection: c, id: loaded.id, base: loaded.codebook.ListLayers()[0], createTime: time.Now(), columnRequests: make(chan termquery.Column, minRequestCount)}
 	g.layers.Store(g.newLayerSet(loaded, postings.New(loaded.codebook)))
 	g.setWrittenLayers(g.getLayers())
 	g.ctx, g.cancel = context.WithCancel(ctx)
@@ -86,6 +89,7 @@ func (g *codebookLists) start() {
 	g.tasks.Go(g.maintainLists)
 	g.tasks.Go(g.maintainMemberCodes)
 	g.tasks.Go(g.maintainCodedColumns)
+	g.tasks.Go(g.serveColumnRequests)
 	g.tasks.Go(g.followDrift)
 	g.tasks.Go(g.maintainCalibrations)
 	g.tasks.Go(g.maintainFit)

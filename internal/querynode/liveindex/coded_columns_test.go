@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -20,8 +23,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
-// indexTerms returns a term index whose files have the present rows in the columns of compiled. It gets no later rows.
-func (f *listFixture) indexTerms(compiled *filter.Filter) *termindex.Collection {
+// indexTerms sets a term index whose files have the present rows in the columns of compiled. It gets no later rows.
+func (f *listFixture) indexTerms(compiled ...*filter.Filter) {
 	node := termindex.NewNode(termindex.Config{
 		Logger: slog.New(slog.DiscardHandler), Metrics: promauto.With(nil), MemoryLimit: 1 << 30, BuildWorkerCount: 1,
 		AcquireCore: func(context.Context) (func(), error) { return func() {}, nil }, CanShareColumns: func() bool { return false },
@@ -39,12 +42,14 @@ func (f *listFixture) indexTerms(compiled *filter.Filter) *termindex.Collection 
 	view, _ := f.shard.acquireView()
 	defer view.Release()
 	terms.AddShard(0, f.shard.acquireView).AddRebuiltRows(f.t.Context(), &view)
-	require.NoError(f.t, terms.WaitForBuild(f.t.Context(), compiled.GetSelector()))
-	return terms
+	for _, one := range compiled {
+		require.NoError(f.t, terms.WaitForBuild(f.t.Context(), one.GetSelector()))
+	}
+	f.collection.SetTerms(terms)
 }
 
 // searchByCodes returns the number of rows that pass compiled, or -1 after a request for its codes.
-func (f *listFixture) searchByCodes(terms *termindex.Collection, compiled *filter.Filter) (hitCount int) {
+func (f *listFixture) searchByCodes(compiled *filter.Filter) (hitCount int) {
 	search := f.collection.BeginSearch(0, func(read func()) { read() })
 	defer search.End()
 	view, _ := f.shard.acquireView()
@@ -53,7 +58,7 @@ func (f *listFixture) searchByCodes(terms *termindex.Collection, compiled *filte
 	require.True(f.t, search.FinishViews())
 	query := postings.Query{Vector: make([]float32, f.log.Dimension), TopK: int(view.LiveRowCount()), Selection: search.SelectCodes(compiled.GetSelector())}
 	if query.Selection == nil {
-		search.RequestCodes(terms, compiled.GetSelector().Column)
+		search.RequestCodes(compiled.GetSelector().Column)
 		return -1
 	}
 	query.Accept = func(row replica.StoredRow) bool {
@@ -66,19 +71,17 @@ func (f *listFixture) searchByCodes(terms *termindex.Collection, compiled *filte
 	return len(result.Hits)
 }
 
-func TestCodesCoverArrivingAndRebuiltRowsUntilTheyAreUnused(t *testing.T) {
+func TestCodesCoverArrivingAndRebuiltRowsWhileTheirAttributeIsIndexed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		generator, base := trainBase(t)
 		f := startListFixture(t, base, 1<<30)
 		f.overwriteRows(generator.FillRow)
 		compiled, err := filter.Compile(`key.startsWith("1")`)
 		require.NoError(t, err)
-		terms, matchCount := f.indexTerms(compiled), 111
-		for range minRequestCount {
-			require.Negative(t, f.searchByCodes(terms, compiled))
-			synctest.Wait()
-		}
-		require.Equal(t, matchCount, f.searchByCodes(terms, compiled))
+		f.indexTerms(compiled)
+		matchCount := 111
+		time.Sleep(2 * checkInterval)
+		require.Equal(t, matchCount, f.searchByCodes(compiled))
 		newMatch := func() record.Row {
 			values := make([]float32, f.log.Dimension)
 			generator.FillRow(values, uint64(fixtureKeyCount+matchCount))
@@ -86,7 +89,7 @@ func TestCodesCoverArrivingAndRebuiltRowsUntilTheyAreUnused(t *testing.T) {
 			return record.Row{Key: fmt.Append(nil, "15-", matchCount), Vector: vector.AsBytes(values)}
 		}
 		f.applyRows([]record.Row{newMatch()})
-		require.Equal(t, matchCount, f.searchByCodes(terms, compiled))
+		require.Equal(t, matchCount, f.searchByCodes(compiled))
 
 		// A rebuilt replica has a row that the lists have not received.
 		start := f.log.Head()
@@ -95,19 +98,67 @@ func TestCodesCoverArrivingAndRebuiltRowsUntilTheyAreUnused(t *testing.T) {
 		view := f.replica.AcquireView()
 		f.shard.AddRebuiltRows(t.Context(), &view)
 		view.Release()
-		require.Negative(t, f.searchByCodes(terms, compiled))
+		require.Negative(t, f.searchByCodes(compiled))
 		time.Sleep(2 * checkInterval)
-		require.Equal(t, matchCount, f.searchByCodes(terms, compiled))
+		require.Equal(t, matchCount, f.searchByCodes(compiled))
 
 		first := f.getCodedColumns()[0]
 		for range 3 {
 			time.Sleep(maxCodeAge / 2)
 			synctest.Wait()
-			require.Equal(t, matchCount, f.searchByCodes(terms, compiled))
+			require.Equal(t, matchCount, f.searchByCodes(compiled))
 		}
 		require.Len(t, f.getCodedColumns(), 1)
 		require.NotSame(t, first.codes, f.getCodedColumns()[0].codes)
-		time.Sleep(maxCodeAge + 2*checkInterval)
+		f.indexTerms()
+		time.Sleep(2 * checkInterval)
+		require.Empty(t, f.getCodedColumns())
+	})
+}
+
+func TestSearchesDecideWhichAttributesHaveCodesWithinTheMemoryLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		generator, base := trainBase(t)
+		var memoryLimit atomic.Int64
+		f := startListFixture(t, base, 0)
+		synctest.Wait()
+		f.collection.GetMemoryLimit = memoryLimit.Load
+		var rows []record.Row
+		var filters []*filter.Filter
+		addTrainingRows(generator.FillRow, f.log.Dimension, func(values []float32) {
+			encoded, err := attributes.EncodeMap(map[string]any{"a": len(rows), "b": len(rows), "c": len(rows), "d": len(rows), "e": len(rows)})
+			require.NoError(t, err)
+			rows = append(rows, record.Row{Key: fmt.Append(nil, len(rows)), Vector: slices.Clone(vector.AsBytes(values)), Attributes: encoded})
+		})
+		f.applyRows(rows)
+		for _, name := range "abcde"[:maxCodedColumnCount+1] {
+			compiled, err := filter.Compile(fmt.Sprintf("attributes.%c < 100", name))
+			require.NoError(t, err)
+			filters = append(filters, compiled)
+		}
+		f.indexTerms(filters...)
+		time.Sleep(10 * checkInterval)
+		require.Empty(t, f.getCodedColumns())
+
+		memoryLimit.Store(1 << 30)
+		time.Sleep(2 * refusalDuration)
+		require.Len(t, f.getCodedColumns(), maxCodedColumnCount)
+		searchRepeatedly := func(compiled *filter.Filter) (hitCount int) {
+			for range minRequestCount + 1 {
+				hitCount = f.searchByCodes(compiled)
+				synctest.Wait()
+			}
+			return hitCount
+		}
+		for _, compiled := range filters[1:] {
+			require.Equal(t, 100, searchRepeatedly(compiled))
+		}
+		require.Negative(t, searchRepeatedly(filters[0]), "the other attributes are in use")
+		time.Sleep(minReplacedIdleTime + checkInterval)
+		require.Equal(t, 100, searchRepeatedly(filters[0]))
+
+		memoryLimit.Store(0)
+		time.Sleep(2 * checkInterval)
 		require.Empty(t, f.getCodedColumns())
 	})
 }

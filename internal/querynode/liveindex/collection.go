@@ -17,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -69,6 +70,8 @@ type Collection struct {
 	metadata atomic.Pointer[metapb.Index]
 	role     atomic.Pointer[Role]
 	changed  wait.Signal
+	// terms is nil until SetTerms.
+	terms atomic.Pointer[termindex.Collection]
 	// started is closed after the first attempt to load a codebook, or once it is known that there is none.
 	started chan struct{}
 	// serving is nil while searches are exact.
@@ -116,6 +119,9 @@ func (c *Collection) SetMetadata(metadata *metapb.Index, role Role) {
 		c.changed.Notify()
 	}
 }
+
+// SetTerms takes the term index of the same shards, whose attributes then get codes in the lists.
+func (c *Collection) SetTerms(terms *termindex.Collection) { c.terms.Store(terms) }
 
 // WaitUntilStarted returns once IsServing reports whether a shard that is loaded now will be searched through the lists.
 func (c *Collection) WaitUntilStarted(ctx context.Context) error {

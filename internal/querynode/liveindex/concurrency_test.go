@@ -75,7 +75,7 @@ func TestSearchesHoldWhileRowsAndExtensionsChangeConcurrently(t *testing.T) {
 		extended := trainExtension(t, base, topic)
 		f := startListFixture(t, base, 1<<30)
 		f.overwriteRows(topic.FillRow)
-		terms := f.indexTerms(compiled)
+		f.indexTerms(compiled)
 		ctx, cancel := context.WithCancel(t.Context())
 		var tasks sync.WaitGroup
 		repeatTask := func(seed uint64, task func(*rand.Rand)) {
@@ -92,12 +92,12 @@ func TestSearchesHoldWhileRowsAndExtensionsChangeConcurrently(t *testing.T) {
 			f.overwriteRows([]func([]float32, uint64){generator.FillRow, topic.FillRow, topic.FillRow}[random.IntN(3)])
 			time.Sleep(100 * time.Millisecond)
 		})
-		// Without requests, maintainCodedColumns leaves the columns to this task.
-		request := columnRequest{compiled.GetSelector().Column, terms}
 		repeatTask(5, func(random *rand.Rand) {
-			if f.openColumn(request, new(atomic.Int64)); len(f.getCodedColumns()) > 1 {
+			f.codeMutex.Lock()
+			if f.openColumn(compiled.GetSelector().Column, new(atomic.Int64), urgentWorkerCount); len(f.getCodedColumns()) > 1 {
 				f.closeColumn(f.getCodedColumns()[0])
 			}
+			f.codeMutex.Unlock()
 			time.Sleep(time.Duration(random.IntN(20)*random.IntN(20)) * time.Millisecond)
 		})
 		random := rand.New(rand.NewPCG(6, 0))

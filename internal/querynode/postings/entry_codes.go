@@ -26,6 +26,14 @@ func (c *CodeColumn) GetIndex() int { return c.index }
 // GetByteCount returns the memory of the codes.
 func (c *CodeColumn) GetByteCount() int64 { return c.byteCount.Load() }
 
+// EstimateCodeByteCount returns about the memory of a CodeColumn in which both entries of each group have several codes.
+func (l *Lists) EstimateCodeByteCount() int64 {
+	l.groups.mutex.Lock()
+	defer l.groups.mutex.Unlock()
+	overflowCount, listCount := 2*(int(l.groups.idCount)-len(l.groups.freeIDs)), l.codebook.ListCount()
+	return l.entryCount.Load() + int64(listCount*getCodeTableSize(1, 0)+getCodeTableSize(0, overflowCount/overflowPageLength+min(overflowCount, listCount/2)))
+}
+
 // OpenCodeColumn returns a column without codes, or nil if MaxCodeColumnCount are open. It must be serial with CloseCodeColumn.
 func (l *Lists) OpenCodeColumn() *CodeColumn {
 	const spareListCount = 4096

@@ -1,9 +1,11 @@
 package termindex
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
@@ -15,6 +17,18 @@ type Buckets struct {
 	starts []string
 	// extractors holds values of type *termquery.Extractor.
 	extractors sync.Pool
+}
+
+// ListScalarColumns returns the single-valued columns that have had a lookup within maxIdleTime, the latest first.
+func (c *Collection) ListScalarColumns(maxIdleTime time.Duration) (keys []termquery.Column) {
+	useTimes := map[termquery.Column]int64{}
+	for _, target := range c.getColumns() {
+		if useTime := target.useTime.Load(); target.key.IsSingleValued() && time.Since(time.Unix(useTime, 0)) <= maxIdleTime {
+			keys, useTimes[target.key] = append(keys, target.key), useTime
+		}
+	}
+	slices.SortStableFunc(keys, func(left, right termquery.Column) int { return cmp.Compare(useTimes[right], useTimes[left]) })
+	return keys
 }
 
 // ChooseBuckets returns from 2 to maxCount buckets, or nil if the column's files have too few terms. maxCount is at most 255.
@@ -66,7 +80,7 @@ func packBuckets(samples []string, capacity int) []string {
 
 // readLayout reports whether read has been called, and has met no corruption.
 func (c *Collection) readLayout(key termquery.Column, read func(*layout)) (isIntact bool) {
-	target := c.useColumn(key)
+	target := c.columns.Load().byKey[key]
 	if target == nil {
 		return false
 	}

@@ -13,6 +13,7 @@ func TestBucketsOfFilesAgreeWithThoseOfRowsAndFilters(t *testing.T) {
 	const maxBucketCount, keyCount = 20, 1500
 	f, random := newFixture(t, 3, useSmallFiles), rand.New(rand.NewPCG(1, 1))
 	key := f.compileFilter("attributes.price == 0").GetSelector().Column
+	f.requireIndexed("attributes.price == 0")
 	require.Nil(t, f.collection.ChooseBuckets(key, maxBucketCount))
 	for step := range 2 * keyCount {
 		keyIndex := random.IntN(keyCount)
