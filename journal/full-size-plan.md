@@ -96,3 +96,5 @@ The 768-dimension run therefore starts only if a call becomes cheaper, the slice
 
 A new calibration (201ac08d) cut the call of one of 86 nodes to about 1.2 ms on one machine, which makes `plans/full` affordable again. It applies from 11 mirror sets on, so three query machines cannot show it.
 `plans/rehearsal` therefore has 11. It asks whether they serve 3,000 searches/s without mirrors, what a call costs a gateway, and whether evenly spread volumes raise the load rate.
+
+**It failed twice**, with 11 and then 17 query machines, so the fallback runs. It is aborted if the load is below 1.2 million rows/s after five minutes.
