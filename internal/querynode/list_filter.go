@@ -50,7 +50,6 @@ func (f *listFilter) prepare(scoredCountLimit int) {
 	if lookup := f.lookup; lookup.matches != nil && lookup.uncoveredRowCount == 0 {
 		switch {
 		case lookup.prefersCodes(scoredCountLimit) && f.selectCodes(maxSelectiveShare):
-			f.workLimit = lookup.getWorkLimit()
 		case lookup.prefersListing():
 			f.listMatches(scoredCountLimit, lookup.getMaxLocatedCount())
 		default:
@@ -66,6 +65,9 @@ func (f *listFilter) prepare(scoredCountLimit int) {
 func (f *listFilter) selectCodes(maxRequestedShare float64) (isSelected bool) {
 	for _, operand := range f.lookup.listCodableOperands() {
 		if f.selection = f.search.SelectCodes(operand); f.selection != nil {
+			if f.workLimit = f.lookup.getWorkLimit(); f.lookup.fillsItsBuckets() {
+				f.workLimit = 0
+			}
 			return true
 		} else if f.lookup.matches.EstimateShare(operand) <= maxRequestedShare {
 			f.search.RequestCodes(operand.Column)

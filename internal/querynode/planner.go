@@ -72,7 +72,12 @@ func (l *termLookup) estimateTestCount() int64 {
 // prefersCodes reports whether the matches are too many to be listed for each search. The entries with the codes of an operand can be
 // far more than the matches of a conjunction.
 func (l *termLookup) prefersCodes(scoredCountLimit int) bool {
-	return !l.prefersListing() || l.selector.Operation == termquery.OperationLookup && l.matches.GetMaxCount() > max(int64(2*scoredCountLimit), l.liveRowCount/maxCodedRowRatio)
+	return !l.prefersListing() || l.fillsItsBuckets() && l.matches.GetMaxCount() > int64(2*scoredCountLimit)
+}
+
+// fillsItsBuckets reports whether listing the matches would exclude few more entries than their codes do.
+func (l *termLookup) fillsItsBuckets() bool {
+	return l.selector.Operation == termquery.OperationLookup && l.matches.GetMaxCount() > l.liveRowCount/maxCodedRowRatio
 }
 
 // listCodableOperands returns the lookups that every match passes, and whose codes could serve a search, the most selective first.

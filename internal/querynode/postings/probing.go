@@ -131,7 +131,9 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 		probeCount := int(math.Ceil(float64(scanner.probeCount) * min(max(growth, minProbeGrowth), maxProbeGrowth)))
 		if err := s.checkDriftedBlocks(ctx, probeCount); err != nil {
 			return err
-		} else if err := finder.scanLists(ctx, probeCount); err != nil {
+		}
+		s.retainPossibleHits(probeCount, query.countPossibleHits(hitCount))
+		if err := finder.scanLists(ctx, probeCount); err != nil {
 			return err
 		}
 	}

@@ -77,7 +77,7 @@ func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, t
 
 func (r *refiner) refineCandidates(candidates []candidate) {
 	layout := r.scanner.lists.layout
-	r.estimates = r.estimates[:len(r.rows)]
+	r.estimates, r.rows = growBuffer(r.estimates[:len(r.rows)], len(candidates)+ivf.BlockRowCount), growBuffer(r.rows, len(candidates))
 	// A selection may have only one of a row's entries.
 	if r.scanner.ranks != nil && r.scanner.selection == nil {
 		candidates = r.scanner.dropRepeated(candidates)

@@ -44,7 +44,7 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 		return false, err
 	}
 	neededCount, count := query.countPossibleHits(hitCount), estimateMatchCount(first, hitCount)
-	if s.finder.refiner.scanner.hasScannedAllLists() && !query.HasManyMatches {
+	if s.finder.refiner.scanner.hasScannedAllLists() && s.mayHaveFewMatches() {
 		count = max(count, minMatchCount)
 	}
 	for rescoredCount, limit := 0, infinity; ; count += max(minRescoringStep, count/4) {

@@ -3,6 +3,7 @@ package postings
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -55,6 +56,27 @@ func (s *listScanner) dropExcessBlocks() {
 	s.blocks, s.estimates = s.blocks[:blockCount], s.estimates[:blockCount*ivf.BlockRowCount]
 	// Equal estimates are all kept.
 	s.blockCountLimit = max(s.blockCountLimit, 2*blockCount)
+}
+
+// retainPossibleHits precedes a scan of probeCount lists. If that may drop blocks, it keeps those whose estimates are below the distance of
+// hitCount rows. Far from its matches, a query rescores thousands of them, which would otherwise need a second scan.
+func (s *Searcher) retainPossibleHits(probeCount, hitCount int) {
+	scanner := &s.finder.refiner.scanner
+	if scanner.shouldScanAllLists(probeCount) {
+		probeCount = scanner.lists.codebook.ListCount()
+	}
+	if scanner.minRetentionLimit < infinity && s.finder.countCompleteMatches() >= hitCount && scanner.scannedRowCount/scanner.probeCount*probeCount > defaultMaxBlockCount*ivf.BlockRowCount {
+		s.rescoreRows(s.finder.matches[:hitCount])
+		scanner.minRetentionLimit = max(scanner.minRetentionLimit, s.getHitBound(min(hitCount, len(s.hits))))
+	}
+}
+
+// growBuffer is slices.Grow that at least doubles the capacity. Go's steps of a quarter would copy a long scan's buffers five times, into new pages.
+func growBuffer[Element any](buffer []Element, count int) []Element {
+	if len(buffer)+count <= cap(buffer) {
+		return buffer
+	}
+	return slices.Grow(buffer, max(count, cap(buffer)))
 }
 
 // restoreBlocks scans the same lists again, and keeps all their blocks from then on. The rows that have been candidates are refined again,

@@ -269,7 +269,7 @@ func (s *listScanner) estimateListRuns(probe ivf.Probe, runs []ivf.Run, starts [
 		byteCount, hasGroups = byteCount+len(runs[index].Blocks), hasGroups || s.lists.layout.hasGroups(starts[index].page)
 	}
 	rowCount := byteCount / blockSize * ivf.BlockRowCount
-	s.estimates, s.scannedRowCount = slices.Grow(s.estimates, rowCount), s.scannedRowCount+rowCount
+	s.estimates, s.blocks, s.scannedRowCount = growBuffer(s.estimates, rowCount), growBuffer(s.blocks, rowCount/ivf.BlockRowCount), s.scannedRowCount+rowCount
 	output := s.estimates[len(s.estimates):][:rowCount]
 	minEstimate := s.query.EstimateRuns(probe, runs, output)
 	if hasGroups {
