@@ -145,10 +145,15 @@ func (c *Calibrator) addResults(query *Query, results []Result, expected []repli
 	defer c.mutex.Unlock()
 	// Only these hits outlast a merge with those of the other shards. The later ones can be far easier to find.
 	mergedCount, judgedCount := max(int(float64(query.TopK)*c.rowShare), 1), max(query.countPossibleHits(query.TopK), minPoorHitCount)
+	// Unless they are missed together, most of a few hits are missed far more often than most of the merged ones.
+	poorCount := 1.0
+	if !measured.hasDuplicateHit {
+		poorCount = float64(judgedCount*judgedCount) / float64(query.TopK*query.TopK)
+	}
 	for level, result := range results[:min(len(results), len(c.poorCounts))] {
 		measured.missRates = append(measured.missRates, float64(countMisses(result.Hits[:mergedCount], expected[:mergedCount]))/float64(mergedCount))
 		if missesMost(result.Hits[:judgedCount], expected) && missesMost(result.Hits[:mergedCount], expected) {
-			c.poorCounts[level]++
+			c.poorCounts[level] += poorCount
 		}
 		c.probeCounts[level] = append(c.probeCounts[level], result.ProbeCount)
 	}
