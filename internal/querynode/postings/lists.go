@@ -80,12 +80,12 @@ type listState struct {
 	pages      []page
 	// driftedBlocks is a blockSet, which includes an entry before entryCount does.
 	driftedBlocks atomic.Uint64
+	// inlinePages backs the pages of a short list, which saves a scan one cache miss. A scan reads no later field without a selection.
+	inlinePages [4]page
 	// duplicates is empty, or has a bit for each entry that has received a duplicate since the lists were settled. It can be shorter than the list.
 	duplicates growingSlice[atomic.Uint64]
 	// outliers is guarded by the list's mutex.
 	outliers outlierRange
-	// inlinePages backs the pages of a short list, which saves a scan one cache miss.
-	inlinePages [4]page
 	// codes is indexed by CodeColumn.index.
 	codes [MaxCodeColumnCount]atomic.Pointer[codeTable]
 }

@@ -51,6 +51,11 @@ func (l pageLayout) getBlocks(p page, firstBlock, blockCount int) []byte {
 	return unsafe.Slice((*byte)(unsafe.Add(p.start, radiiSize+firstBlock*l.blockSize)), blockCount*l.blockSize)
 }
 
+// getRadiiAndBlocks returns the start of p, through blockByteCount bytes of its blocks.
+func (l pageLayout) getRadiiAndBlocks(p page, blockByteCount int) []byte {
+	return unsafe.Slice((*byte)(p.start), radiiSize+blockByteCount)
+}
+
 func (l pageLayout) getRecord(p page, row int) rowRecord {
 	return rowRecord{(*reference)(unsafe.Add(p.start, radiiSize+pageBlockCount*l.blockSize+row*l.recordSize))}
 }

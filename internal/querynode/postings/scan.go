@@ -182,7 +182,6 @@ func (s *listScanner) loadLists(indexes []uint32) {
 	var states [listGroupSize]*listState
 	for index, list := range indexes {
 		states[index] = s.lists.getList(list).state.Load()
-		s.prefetchSink += s.query.PrefetchList(list)
 	}
 	lists := s.loadedLists[:len(indexes)]
 	for index := range lists {
@@ -246,8 +245,11 @@ func (s *listScanner) estimateRuns(yieldCore func()) {
 		yieldCore()
 		var groupData [runGroupSize][]byte
 		for index := range group {
-			groupData[index] = group[index].Blocks
-			s.prefetchSink += byte(s.lists.layout.getRadii(starts[index].page)[0])
+			if groupData[index] = group[index].Blocks; starts[index].firstRow == 0 {
+				groupData[index] = s.lists.layout.getRadiiAndBlocks(starts[index].page, len(group[index].Blocks))
+			} else {
+				s.prefetchSink += byte(s.lists.layout.getRadii(starts[index].page)[0])
+			}
 		}
 		s.prefetchSink += vector.PrefetchSlices(groupData[:len(group)])
 		for len(group) > 0 {

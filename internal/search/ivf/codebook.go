@@ -33,9 +33,6 @@ type node struct {
 	// radius is the root mean square distance from the centroid to its training rows.
 	radius float32
 	parent uint32
-	// isLocal is set if the radius is too small, relative to the centroid's norm, for a query's shared table. The
-	// entries below a local node are estimated with a table of the query's residual from that node.
-	isLocal bool
 	// biases holds the part of the difference from the parent's score that does not depend on the query.
 	biases [objectiveCount]float64
 }
@@ -62,6 +59,8 @@ type Codebook struct {
 	headAxis centerAxis
 	// nodes holds the root, the groups, and then the lists in the order of their groups.
 	nodes []node
+	// localNodes has a bit for each node. It is apart from nodes, so that a search with a Route reads none of those.
+	localNodes []uint64
 	// offsets holds componentCount values for each node.
 	offsets []int8
 	// children has an element for the root and for each group.
@@ -96,6 +95,10 @@ func (c *Codebook) getListNode(list uint32) uint32 {
 func (c *Codebook) getNodeList(index uint32) uint32 {
 	return index + c.firstList - uint32(len(c.children))
 }
+
+// isLocal reports whether the radius of the node at index is too small, relative to the centroid's norm, for a query's shared table.
+// The entries below a local node are estimated with a table of the query's residual from that node.
+func (c *Codebook) isLocal(index uint32) bool { return c.localNodes[index/64]>>(index%64)&1 != 0 }
 
 func (c *Codebook) getOffset(index uint32) []int8 {
 	return c.offsets[int(index)*c.componentCount:][:c.componentCount]
@@ -143,6 +146,7 @@ func newCodebook(quantizer quantizer, nodes []node, offsets []int8, childCounts 
 	for objective := range c.getQueryObjective() + 1 {
 		c.childBlocks[objective] = make([]byte, blockCount*c.BlockSize())
 	}
+	c.localNodes = make([]uint64, (len(nodes)+63)/64)
 	for parent := range c.children {
 		c.deriveChildren(uint32(parent))
 	}
@@ -166,9 +170,11 @@ func (c *Codebook) deriveChildren(parent uint32) {
 		node.parent = parent
 		node.biases[distanceObjective] = c.kernel.computeDistanceBias(coder.residual, coder.centroid)
 		node.biases[dotObjective] = -c.headAxis.computeCenterDot(coder.residual)
-		node.isLocal = parentSquaredNorm+node.biases[distanceObjective] > c.getMaxSharedRatio()*float64(node.radius)*float64(node.radius)
+		if parentSquaredNorm+node.biases[distanceObjective] > c.getMaxSharedRatio()*float64(node.radius)*float64(node.radius) {
+			c.localNodes[index/64] |= 1 << (index % 64)
+		}
 		for objective := range c.getQueryObjective() + 1 {
-			coder.encodeEntry(entry, objective, c.nodes[parent].isLocal, 0)
+			coder.encodeEntry(entry, objective, c.isLocal(parent), 0)
 			putTailNorm(entry, float64(c.getRankTerm(index)))
 			c.PutEntry(c.childBlocks[objective][(children.firstBlock+child/BlockRowCount)*c.BlockSize():], child%BlockRowCount, entry)
 		}

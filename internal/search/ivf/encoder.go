@@ -80,5 +80,5 @@ func (e *layerEncoder) encodeResidual(entry []byte, index uint32) {
 	book := e.router.book
 	book.computeCentroid(e.coder.centroid, index)
 	book.kernel.combine(e.coder.residual, e.router.head, e.coder.centroid, 1, -1)
-	e.coder.encodeEntry(entry, book.getQueryObjective(), book.nodes[index].isLocal, e.router.tailSquaredNorm)
+	e.coder.encodeEntry(entry, book.getQueryObjective(), book.isLocal(index), e.router.tailSquaredNorm)
 }

@@ -202,12 +202,6 @@ func (q *Query) GetProbe(list uint32) Probe {
 	return Probe{list, layer.convertScore(layer.computePathScore(layer.book.getListNode(list)))}
 }
 
-// PrefetchList loads what EstimateRuns reads of the codebook. The result only keeps the load from being removed.
-func (q *Query) PrefetchList(list uint32) byte {
-	book := q.layers[q.GetLayer(list)].book
-	return byte(book.nodes[book.getListNode(list)].parent)
-}
-
 // EstimateRuns writes BlockRowCount estimates of the collection's distance for each block of runs, and returns the lowest. They are
 // too low until RefineEstimate has corrected them. The estimate of an entry is finite. That of an unused row is arbitrary, and PutEntry may write such a row meanwhile.
 // Consecutive calls for one list can be cheaper than calls that alternate between lists.

@@ -163,7 +163,7 @@ func (s *scorer) convertScore(score float64) float32 {
 // base is offset plus unit times the node's score. Each result is lowered by errorMargin standard errors of its code.
 func (s *scorer) estimateRuns(index uint32, base float32, unit, offset, errorMargin float64, tail tailBound, runs []Run, estimates []float32) (minEstimate float32) {
 	book, table := s.book, &s.sharedTable
-	if book.nodes[index].isLocal {
+	if book.isLocal(index) {
 		table = s.getLocalTable(index)
 		if s.objective == distanceObjective {
 			// A score is a difference of terms that are much larger than this node's radius.
