@@ -92,9 +92,51 @@ The 768-dimension run therefore starts only if a call becomes cheaper, the slice
 
 `plans/rehearsal-64` asks first what a full shard takes on disk and in memory, how many rows/s a flush machine seals, and whether three pairs serve the whole load. The run starts only if they do.
 
+### Its rehearsal
+
+It had 187.5 million rows on 26 machines, with 3,750 rows/s beside 3,000 searches/s, and took 72 core-hours. 21 of those were wasted while one generator waited for another that had failed.
+A query node had 11 GB of files and 3.8 GB of anonymous memory, and served 3 minutes after its cold start. Count, sampled keys and planted neighbors were right, and recall was 0.98.
+
+| Query nodes' build | Seconds | Searches refused | Findable p99, ms | Remark |
+|---|---|---|---|---|
+| 201ac08d, just restarted | 60 | **9.3%** | 1,022 | All in the first 24 s. The coordinator then began to move shards |
+| The same, three more runs to find the cause | 15-30 | **10-13%** | 219 in the first | Only filtered searches were refused. Each shard that arrived discarded the filter's codes, and searches built them again |
+| 7fc99a13, just restarted | 40 | **10.2%** | 1,242 | All in the first 12 s, while the codes were filled. c9c362bd keeps them when a shard arrives |
+| The same, with the codes complete | 60 | None | 57 | Search p99 43 ms, on 2.8 to 4.8 cores a node |
+
+The last run passed, so the full run fills the codes before it measures.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Uploads timed out, and the load's final flush failed after 2 minutes | SeaweedFS creates volumes on random servers. One held 17 GB while another held 2, and its one core was saturated | `start-store` creates all volumes evenly. In the next rehearsal, 28 servers held 4.5 to 5.3 GB each. The flush may take 10 minutes |
+| The index was trained twice | It was created when half of the rows were acknowledged, but only 42% sealed | `create-index` waits for the sealed rows |
+| A generator's first filtered count timed out after 10 s | It waited for the terms of 62 million rows | It has the benchmark's timeout for setup calls |
+
+Three slices of 768 dimensions were started on idle 32 GiB machines. They stalled in the training, and gave no figure.
+
 ## The third rehearsal of 768 dimensions
 
-A new calibration (201ac08d) cut the call of one of 86 nodes to about 1.2 ms on one machine, which makes `plans/full` affordable again. It applies from 11 mirror sets on, so three query machines cannot show it.
+A new calibration (201ac08d) cut the call of one of 86 nodes to 1.2-1.6 ms on one machine, which made `plans/full` affordable again. It applies from 11 mirror sets on, so three query machines cannot show it.
 `plans/rehearsal` therefore has 11. It asks whether they serve 3,000 searches/s without mirrors, what a call costs a gateway, and whether evenly spread volumes raise the load rate.
 
-**It failed twice**, with 11 and then 17 query machines, so the fallback runs. It is aborted if the load is below 1.2 million rows/s after five minutes.
+It loaded 129 million rows at 481,000 rows/s, or 69,000 for each flush machine, and took 59 core-hours. The volumes held 1,063 bytes a row. Each run had 5,200 rows/s for 60 s, after one at a fifth of the searches.
+
+| | 11 query machines, at e910800f | 17, at 855d0de8 |
+|---|---|---|
+| Stands for | 86 machines with three shards | 128 with two |
+| Lists and entries of a call | 326; about 63,000 (calculated) | 337; 42,000 |
+| Busy cores of the median machine, of 8 | 4.5 | 3.2 |
+| The worst machine | 6.2 busy; another 5.0 busy and 1.3 stolen | 3.4 busy and **3.5 stolen** |
+| **Searches refused** | **5.5%** | **4.5%** |
+| Findable p50 and p99, ms | 52; 771 | 62; 1,029 |
+| Recall against exact searches | 0.980 | 0.975 |
+
+**Without mirrors, spare cores do not help.** With 2.5 times the cores that the median machine used, one of 17 still set the rate, and among 86 or 128 there would always be such a machine.
+A mirror takes its searches at once, whereas the coordinator needs a minute or two to move a shard.
+
+In the second run, one gateway refused 9% of its searches and the other none. The first stayed in its overload state, which permits a wait of 30 ms, because the second kept the slow node's queue longer than that.
+
+## Decision
+
+The condition for 2 billion rows of 768 dimensions is a rehearsal that serves the load, and none did. Two replicas would take 172 query machines of 6 cores, and about 830 core-hours (calculated).
+869 were left, so their rehearsal and any delay would have exceeded the budget. The fallback ran instead. It was to be aborted if the load was below 1.2 million rows/s after five minutes.
