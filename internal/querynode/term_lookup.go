@@ -167,17 +167,18 @@ func (l *termLookup) removeDeadRows(selected []termindex.RowID) []termindex.RowI
 
 // selectsLiveRows reports whether count of the first selected rows are live. It may be false although later ones are.
 func (l *termLookup) selectsLiveRows(count int) bool {
-	var rows []replica.StoredRow
+	batchSize, liveCount := count+count/8, 0
+	buffer := make([]termindex.RowID, 0, batchSize)
 	// The second batch is needed only if many rows are dead.
-	for after, batchIndex := termindex.RowID(0), 0; len(rows) < count && batchIndex < 2; batchIndex++ {
-		batchSize := count + count/8
-		selected := l.matches.AppendRows(make([]termindex.RowID, 0, batchSize), after, termindex.MaxRowID, batchSize)
-		if rows = l.appendLiveRows(slices.Grow(rows, len(selected)), selected); len(selected) < batchSize {
-			break
+	for after, batchIndex := termindex.RowID(0), 0; liveCount < count && batchIndex < 2; batchIndex++ {
+		selected := l.matches.AppendRows(buffer, after, termindex.MaxRowID, batchSize)
+		if len(selected) < batchSize {
+			return liveCount+len(l.removeDeadRows(selected)) >= count
 		}
 		after = selected[batchSize-1]
+		liveCount += len(l.removeDeadRows(selected))
 	}
-	return len(rows) >= count
+	return liveCount >= count
 }
 
 // attachToScan makes the scan of input exclude the rows that are not candidates.
