@@ -49,10 +49,12 @@ func (g *Group) updateActivity() bool {
 	if g.state.appliedBytes != state.appliedBytes {
 		state.appliedBytes, state.writeTick = g.state.appliedBytes, g.worker.tickCount
 	}
-	if state.isRequested.Swap(false) || g.hasPendingWork() || g.state.appliedIndex != state.appliedIndex || placement != state.placement {
-		state.remainingTicks, state.appliedIndex, state.placement = activeTicks, g.state.appliedIndex, placement
+	// Most changes of a collection's placement move only query replicas or flush owners.
+	isMoved := placement != state.placement && (state.placement == nil || !placement.Groups[g.id.Index].EqualVT(state.placement.Groups[g.id.Index]))
+	if state.isRequested.Swap(false) || g.hasPendingWork() || g.state.appliedIndex != state.appliedIndex || isMoved {
+		state.remainingTicks, state.appliedIndex = activeTicks, g.state.appliedIndex
 	}
-	state.remainingTicks = max(state.remainingTicks-1, 0)
+	state.remainingTicks, state.placement = max(state.remainingTicks-1, 0), placement
 	return state.remainingTicks > 0
 }
 
