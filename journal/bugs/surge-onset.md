@@ -17,7 +17,15 @@ Streamed inserts take no credit, and still pass unlimited in those two windows.
 | The first window with queueing sets the limit | 129 |
 | Windows of 25 ms | 92 |
 
-**Still open.** Ignoring a first window that has a gap between completions would pass the test, but real logs [complete in bursts](../queue-delay-limit.md#real-logs-complete-in-bursts), so it would rarely apply.
-The fix of the cause is that streamed inserts wait for credits too, which would also remove `bypassBytes`. It needs a wait that blocks no other collection's writes on the stream. Neither was built.
+A later attempt set a provisional limit from the first window, with a rate that omits its longest gap between successes, so that a stall cannot lower it. The surge began at 50 offsets within a window, and each failover ran 200 times.
+
+| Variant | Longest wait in a tenfold surge: mean, worst | Zone failovers with refusals | Stalls of 0.6 to 0.8 s with refusals |
+|---|---|---|---|
+| Unchanged | 1.46 s, 1.68 s | 0 | 0 |
+| At the end of the first window with queueing | 1.01 s, 1.23 s | 1 | 50 |
+| As soon as 10 ms of that window show queueing | 0.73 s, 0.88 s | `TestZoneFailoverCausesNoRefusal` failed | Not run |
+
+Both pass the expected failure, the first only because of its offset. They were rejected, because a refusal in a failover is worse than a wait in a tenfold surge: for 100 ms, the backlog of one looks like the other.
+The fix of the cause is that streamed inserts wait for credits too, which would also remove `bypassBytes`. It needs a wait that blocks no other collection's writes on the stream, and was not built.
 
 **Tests.** `TestTenfoldSurgeQueuesForLessThanASecond`, and the expected failure `TestTenfoldSurgeWithoutCreditsQueuesForLessThanASecond`.

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 )
 
@@ -42,4 +43,39 @@ func TestLeaderlessReplicaIsThrottledOnlyWhileItAwaitsReports(t *testing.T) {
 	require.False(t, g.isThrottled())
 	g.SetRequirement(&peerpb.ReplicaRequirement{AwaitedNodes: []string{"other"}})
 	require.True(t, g.isThrottled())
+}
+
+// newIdleFollower returns one of many groups, which has been idle for activeTicks.
+func newIdleFollower(t *testing.T, placement *metapb.Placement) *Group {
+	g := newIdleGroup(t)
+	g.collection, g.leaderID = &Collection{}, 2
+	g.collection.placement.Store(placement)
+	g.worker.orderedGroups = slices.Repeat([]*Group{g}, minThrottledGroupCount)
+	for range activeTicks + 1 {
+		g.updateActivity()
+		g.worker.tickCount++
+	}
+	require.False(t, g.updateActivity())
+	return g
+}
+
+func TestOnlyItsOwnPlacementActivatesAGroup(t *testing.T) {
+	buildPlacement := func(logNode, flushNode string) *metapb.Placement {
+		return &metapb.Placement{Groups: []*metapb.GroupPlacement{{Nodes: []string{logNode}}}, Shards: []*metapb.ShardPlacement{{FlushNode: flushNode}}}
+	}
+	g := newIdleFollower(t, buildPlacement("log-0", "flush-0"))
+	g.collection.placement.Store(buildPlacement("log-0", "flush-1"))
+	require.False(t, g.updateActivity())
+	g.collection.placement.Store(buildPlacement("log-1", "flush-1"))
+	require.True(t, g.updateActivity())
+}
+
+func TestRecordsEndTheThrottlingButAnElectionsEntryDoesNot(t *testing.T) {
+	g := newIdleFollower(t, &metapb.Placement{Groups: []*metapb.GroupPlacement{{}}})
+	g.state.appliedIndex++
+	require.True(t, g.updateActivity())
+	require.True(t, g.isThrottled())
+	g.state.appliedIndex, g.state.appliedBytes = g.state.appliedIndex+1, 100
+	require.True(t, g.updateActivity())
+	require.False(t, g.isThrottled())
 }
