@@ -19,8 +19,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/base/faults"
-	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -178,35 +176,7 @@ func (a *changesAudit) waitForCalls() {
 	})
 }
 
-// injectFault runs duringFault while one random fault lasts. The cluster remains available after a failover.
+// injectFault runs duringFault while one random fault lasts.
 func (a *changesAudit) injectFault(duringFault func()) {
-	c, nodes := a.cluster, a.cluster.Nodes()
-	node, kind := nodes[a.random.IntN(len(nodes))], []string{"kill", "empty-disk", "pause", "isolate", "stall-storage", "lag", "drain"}[a.random.IntN(7)]
-	if kind == "lag" || kind == "drain" {
-		node = c.SelectNodes("query")[a.random.IntN(2)]
-	}
-	a.t.Logf("%s %s %s", time.Now().Format("15:04:05.000"), kind, node.Name)
-	switch kind {
-	case "kill", "empty-disk":
-		if c.KillNodes(node.Name); kind == "empty-disk" {
-			c.DeleteNodeData(node.Name)
-		}
-		defer c.StartNodes(node.Name)
-	case "pause":
-		c.PauseNodes(node.Name)
-		defer c.ResumeNodes(node.Name)
-	case "isolate":
-		c.IsolateNode(node.Name)
-	case "stall-storage":
-		c.AddFaults("flush", faults.Rule{Point: objectstore.FaultPut, Action: faults.Hang})
-	case "lag":
-		c.BlockTraffic("log", node.Name)
-	case "drain":
-		_, err := c.Client.DrainNode(a.t.Context(), node.Name)
-		require.NoError(a.t, err)
-		defer func() { require.NoError(a.t, c.Client.CancelDrain(a.t.Context(), node.Name)) }()
-	}
-	time.Sleep(time.Duration(a.random.Int64N(int64(2 * time.Second))))
-	duringFault()
-	c.ClearFaults()
+	injectNodeFault(a.t, a.cluster, a.random, a.cluster.Nodes(), duringFault)
 }

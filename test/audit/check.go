@@ -76,8 +76,23 @@ type checker struct {
 
 // CheckHistory returns the violations in a history that holds every write of one collection.
 func CheckHistory(events []Event) []Violation {
-	c := &checker{scans: map[int]*scanProgress{}}
 	dropIndex := slices.IndexFunc(events, func(event Event) bool { return event.Request.Operation == Drop })
+	c := replayHistory(events, dropIndex)
+	for _, current := range c.calls {
+		if current.Response.Failure == nil {
+			c.checkResult(current)
+		}
+	}
+	if dropIndex < 0 {
+		// A catalogue run trains too few codebooks for a stable mean.
+		c.checkRecall()
+	}
+	return c.violations
+}
+
+// replayHistory rebuilds the log, and applies the rules for errors and positions. dropIndex is -1 without a drop.
+func replayHistory(events []Event, dropIndex int) *checker {
+	c := &checker{scans: map[int]*scanProgress{}}
 	for index := range events {
 		current := &call{Event: &events[index], index: index}
 		current.positions = c.decodeToken(current, current.Response.Token)
@@ -99,16 +114,7 @@ func CheckHistory(events []Event) []Violation {
 	}
 	c.checkOrdering()
 	c.rebuildLog()
-	for _, current := range c.calls {
-		if current.Response.Failure == nil {
-			c.checkResult(current)
-		}
-	}
-	if dropIndex < 0 {
-		// A catalogue run trains too few codebooks for a stable mean.
-		c.checkRecall()
-	}
-	return c.violations
+	return c
 }
 
 func (c *checker) decodeToken(current *call, token string) positions {

@@ -118,6 +118,8 @@ func (c *call) coversShard(shard int) bool {
 		return slices.ContainsFunc(c.Response.Rows, func(row Row) bool { return getShard(row.Key) == shard })
 	case Get:
 		return slices.ContainsFunc(request.Keys, func(key string) bool { return getShard(key) == shard })
+	case ReadFeed:
+		return false
 	case Export, ReadBucket, ReadCopy:
 		return shard == request.Shard
 	default:

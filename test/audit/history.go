@@ -43,6 +43,8 @@ const (
 	DropIndex   Operation = "drop-index"
 	// TextSearch is a search by Request.Words alone. The Distance of each hit is its negated score.
 	TextSearch Operation = "text-search"
+	// ReadFeed reads a page of the change feed. Its token has only the shards with new changes.
+	ReadFeed Operation = "feed"
 )
 
 // The operations of a catalogue run. A BatchSearch is recorded as its searches. ResolveAlias is a count through an alias.
@@ -138,6 +140,7 @@ type Response struct {
 	RowCount      int        `json:"row_count,omitempty"` // or deleted_count
 	SkippedKeys   []string   `json:"skipped_keys,omitempty"`
 	NextCursor    string     `json:"next_cursor,omitempty"`
+	IsCaughtUp    bool       `json:"is_caught_up,omitempty"`
 	NextPageToken string     `json:"-"`
 	Results       []Response `json:"-"`                       // of a BatchSearch
 	CollectionID  string     `json:"collection_id,omitempty"` // of ResolveAlias

@@ -83,19 +83,22 @@ func (r *Request) matchesRow(state Attributes) bool {
 	return slices.Min(frequencies) > 0 || slices.Max(frequencies) > 0 && !r.RequiresAllWords
 }
 
-// mustPrecede reports whether BM25 ranks the row left before the row right under any statistics. That holds if left is at most as long
+// mustPrecede reports whether BM25 ranks the row of p before that of other under any statistics. That holds if it is at most as long
 // and has every word at least as often. If the two are equal in those, their keys decide.
-func (r *Request) mustPrecede(left, right Row) bool {
-	leftProfile, rightProfile := r.computeProfile(left.Attributes), r.computeProfile(right.Attributes)
-	for index, frequency := range leftProfile.frequencies {
-		if frequency < rightProfile.frequencies[index] {
+func (p textProfile) mustPrecede(other textProfile, hasLowerKey bool) bool {
+	for index, frequency := range p.frequencies {
+		if frequency < other.frequencies[index] {
 			return false
 		}
 	}
-	if leftProfile.length == rightProfile.length && slices.Equal(leftProfile.frequencies, rightProfile.frequencies) {
-		return left.Key < right.Key
+	if p.length == other.length && slices.Equal(p.frequencies, other.frequencies) {
+		return hasLowerKey
 	}
-	return leftProfile.length <= rightProfile.length
+	return p.length <= other.length
+}
+
+func (r *Request) mustPrecede(left, right Row) bool {
+	return r.computeProfile(left.Attributes).mustPrecede(r.computeProfile(right.Attributes), left.Key < right.Key)
 }
 
 // checkTextSearch requires the exact set of matches. Statistics may lag, so of the ranking it requires what holds under all of them.
