@@ -256,7 +256,11 @@ func (c *fakeCluster) answerCall(nodeName string, request any) proto.Message {
 	switch request := request.(type) {
 	case *querypb.CountRequest:
 		coverage, rows := c.readSelection(nodeName, request.Selection)
-		return &querypb.CountResponse{Coverage: coverage, RowCount: uint64(len(rows))}
+		response := &querypb.CountResponse{Coverage: coverage, RowCount: uint64(len(rows))}
+		for range request.Facets {
+			response.Facets = append(response.Facets, countKeysAsFacet(rows, request))
+		}
+		return response
 	case *querypb.GetRequest:
 		coverage, rows := c.readSelection(nodeName, request.Selection)
 		response := &querypb.GetResponse{Coverage: coverage}

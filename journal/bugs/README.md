@@ -359,3 +359,4 @@ The [journal](../README.md) has the design decisions.
 | [term-file-changed-after-verification](term-file-changed-after-verification.md) | A merge of term files stored bytes that had changed after their verification | Fixed |
 | [rows-changed-during-a-wait](rows-changed-during-a-wait.md) | Full passes, scans and exports used rows that they had verified before a wait | Fixed |
 | [corrupt-position-in-filtered-scan](corrupt-position-in-filtered-scan.md) | A corrupt position ended a query node during a filtered scan | Fixed |
+| [facet-of-a-partial-response](facet-of-a-partial-response.md) | A facet of 40 values was refused as invalid during a fault | Fixed |

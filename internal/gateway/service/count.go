@@ -91,13 +91,15 @@ func (r *reader) validateFacets(request *veclogv1.CountRequest, schema *attribut
 	return r.requireVersion5("facets")
 }
 
-// readCounts divides facetSize among the query nodes by their shares of the shards.
-func (r *reader) readCounts(ctx context.Context, route *fanout.ReadRoute, query *querypb.CountRequest, facetSize int, countsRareValues bool) (_ []*querypb.CountResponse, position string, _ error) {
+// readCounts divides facetSize among the query nodes by their shares of the shards. A node that answers for all shards needs
+// no further values, but it can omit a stale shard, so only the first round relies on that.
+func (r *reader) readCounts(ctx context.Context, route *fanout.ReadRoute, query *querypb.CountRequest, facetSize int, isLastRound bool) (_ []*querypb.CountResponse, position string, _ error) {
 	return fanout.ReadShards(ctx, r.Reader, route, fanout.Query[*querypb.CountResponse]{
 		Shards: route.AllShards,
 		Send: func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.CountResponse, error) {
 			request := query.CloneVT()
-			if request.Selection, request.CountsRareValues = selection, countsRareValues; len(query.Facets) > 0 && len(selection.Shards) < len(route.AllShards) {
+			request.Selection, request.CountsRareValues = selection, isLastRound
+			if len(query.Facets) > 0 && (isLastRound || len(selection.Shards) < len(route.AllShards)) {
 				request.FacetSize = max(uint32(facetSize*len(selection.Shards)/len(route.AllShards)), firstSizePerValue*query.FacetLimit)
 			}
 			return client.Count(ctx, request)
