@@ -12,8 +12,9 @@ const (
 	// A search of fewer than minApproximateMatchCount matches must be exact.
 	minApproximateMatchCount = 128
 	// minKindRecall applies to each kind of search with minNeighborCount neighbors. The manual promises only the mean of all searches.
-	minKindRecall = 0.85
-	allKinds      = "all"
+	minKindRecall                   = 0.85
+	minSourceRecall, minSourceCount = 0.995, 1000
+	allKinds, sourceKind            = "all", "source of a near-duplicate"
 	// A BM25 score may differ by the factor maxScoreRatio from that of the view's true statistics, which the cluster estimates and reuses.
 	maxScoreRatio = 1.25
 	fusionOffset  = 60
@@ -99,10 +100,8 @@ func (m *marketplaceChecker) checkVectorSearch(read checkedCall, photos []*photo
 	if len(m.findNearest(read, photos, read.query.TopK)) < min(len(photos), read.query.TopK) {
 		m.report(RulePage, read, "more than %d hits have the same shoot", read.query.GroupSize)
 	}
-	if own := read.ownPhoto; own != nil && !earlierKeys[own.key] && !slices.Contains(listKeys(photos), own.key) {
-		if current := m.findRecord(own.key, read.view).photo; current != nil && current.insertID == own.insertID && read.filter.matchesPhoto(current) {
-			m.report(RuleFindable, read, "the vector of key %q does not find it", own.key)
-		}
+	if read.sourcePhoto != nil && read.previousPage == nil && read.query.GroupBy == "" {
+		m.checkSourcePhoto(read, photos)
 	}
 	// Every search in which the manual allows no omission is ranked. Exact scans of many rows are sampled, unless the search has asked for one.
 	isRanked := read.call.index%m.config.rankedSearchPeriod == 0 || read.query.Exact || len(photos) < read.query.TopK
@@ -132,21 +131,46 @@ func (m *marketplaceChecker) checkVectorSearch(read checkedCall, photos []*photo
 	}
 	// The sample must not depend on the number of matches.
 	if read.Response.IsApproximate && read.call.index%m.config.rankedSearchPeriod == 0 && read.query.TopK == 10 {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		for _, kind := range []string{allKinds, "filter " + read.filter.kind, read.queryKind} {
-			m.recallByKind[kind] = recallCounts{m.recallByKind[kind].expectedCount + len(expected), m.recallByKind[kind].missCount + missCount}
-		}
+		m.addRecall(recallCounts{len(expected), missCount}, allKinds, "filter "+read.filter.kind, read.queryKind)
+	}
+}
+
+// checkSourcePhoto requires a row's own vector to find it. A near-duplicate nearly always does, so its misses reveal a few rows
+// that a filter cannot reach, which the mean recall would hide.
+func (m *marketplaceChecker) checkSourcePhoto(read checkedCall, photos []*photo) {
+	source := m.findRecord(read.sourcePhoto.key, read.view).photo
+	if source == nil || source.insertID != read.sourcePhoto.insertID || !read.filter.matchesPhoto(source) {
+		return
+	}
+	counts := recallCounts{expectedCount: 1}
+	if !slices.Contains(photos, source) {
+		counts.missCount = 1
+	}
+	if read.queryKind == ownVectorKind && counts.missCount > 0 {
+		m.report(RuleFindable, read, "the vector of key %q does not find it", source.key)
+	} else if read.queryKind != ownVectorKind && read.Response.IsApproximate && (read.filter.categories != nil || read.filter.endDay > 0) {
+		m.addRecall(counts, sourceKind)
+	}
+}
+
+func (m *marketplaceChecker) addRecall(counts recallCounts, kinds ...string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, kind := range kinds {
+		m.recallByKind[kind] = recallCounts{m.recallByKind[kind].expectedCount + counts.expectedCount, m.recallByKind[kind].missCount + counts.missCount}
 	}
 }
 
 func (m *marketplaceChecker) checkRecallByKind(last checkedCall) {
 	for kind, counts := range m.recallByKind {
-		limit := minKindRecall
-		if kind == allKinds {
+		limit, minCount := minKindRecall, minNeighborCount
+		switch kind {
+		case allKinds:
 			limit = minRecall
+		case sourceKind:
+			limit, minCount = minSourceRecall, minSourceCount
 		}
-		if counts.expectedCount >= minNeighborCount && counts.getRecall() < limit {
+		if counts.expectedCount >= minCount && counts.getRecall() < limit {
 			m.report(RuleRecall, last, "the recall of %d neighbors of kind %q is %.3f, expected at least %g", counts.expectedCount, kind, counts.getRecall(), limit)
 		}
 	}

@@ -22,6 +22,7 @@ const (
 )
 
 const (
+	ownVectorKind      = "own vector"
 	marketplaceName    = "photos"
 	marketplaceTimeout = 3 * time.Second // of a read
 )
@@ -59,9 +60,9 @@ type marketplaceCall struct {
 	filter photoFilter
 	words  []int
 	query  client.Query
-	// queryKind tells where the vector of query comes from. ownPhoto is the row that has that vector, if any.
+	// queryKind tells where the vector of query comes from. sourcePhoto is the row that has that vector or nearly so, if any.
 	queryKind   string
-	ownPhoto    *photo
+	sourcePhoto *photo
 	squaredNorm float64
 	count       client.CountQuery
 	scan        client.ScanQuery
@@ -281,11 +282,11 @@ func (w *marketplaceWorker) setReadFields(read *marketplaceCall, example *photo)
 }
 
 func (w *marketplaceWorker) setQueryVector(read *marketplaceCall, example *photo) {
-	switch topic := w.drawTopic(int(w.newestTopic.Load())); w.random.IntN(6) {
+	switch topic := w.drawTopic(int(w.newestTopic.Load())); w.random.IntN(7) {
 	case 0:
-		read.queryKind, read.query.Vector, read.ownPhoto = "own vector", example.vector, example
-	case 1:
-		read.queryKind, read.query.Vector = "near-duplicate", w.addNoise(example.vector, 0.05)
+		read.queryKind, read.query.Vector, read.sourcePhoto = ownVectorKind, example.vector, example
+	case 1, 2:
+		read.queryKind, read.query.Vector, read.sourcePhoto = "near-duplicate", w.addNoise(example.vector, 0.05), example
 	default:
 		if read.queryKind, read.query.Vector = "trained topic", w.generateQuery(topic); topic >= trainedTopicCount {
 			read.queryKind = "new topic"
