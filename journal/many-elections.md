@@ -77,6 +77,19 @@ After a kill of all nodes, 8,000 fences keep the meta and flush nodes busy for m
 **Costs.** With 8,000 replicas on a node, a pause or partition is detected after 1.6 s instead of 400 ms; a kill still at once. The first write to an idle group of a resigned node waits for an election.
 A node with thousands of subscriptions follows a new leader up to 100 ms later.
 
+## Catching up
+
+A leader sends a lagging follower [one group's backlog at a time](recovery-order.md). Each turn takes a round trip and an fsync, and a successor's also a tick, so a returning node
+restored about 20 groups a second however small their backlogs were. `TestManyIdleCollectionsUnderFaults` found that, with 4,096 nearly empty groups on five shared cores.
+On a worker with at least 500 groups, a backlog of up to 64 KiB now needs only the pacer's permission. Nodes with fewer groups, and so all simulations, are unchanged.
+
+| From the fault until the node is ready, with a downtime and a pause of the test | With turns | Without |
+|---|---|---|
+| After a kill | 19 s and 20 s | 2.5 s |
+| With an empty disk | Over 120 s, in three runs | Below 8.6 s, 7.9 s and 10.8 s, in one run |
+
+The last run with turns differs from the run without them only in this change. Backlogs above 64 KiB still take turns.
+
 ## Idle cost
 
 These are sums over the three nodes of each role. The number of packets stands for the calls, which no metric counts.

@@ -79,3 +79,13 @@ func TestRecordsEndTheThrottlingButAnElectionsEntryDoesNot(t *testing.T) {
 	require.True(t, g.updateActivity())
 	require.False(t, g.isThrottled())
 }
+
+func TestOnlyASmallBacklogAmongManyGroupsNeedsNoTurn(t *testing.T) {
+	g := newIdleGroup(t)
+	g.state.sparseIndex = []sparseIndexEntry{{index: 1}, {index: 10, appliedBytes: 1}}
+	g.state.appliedBytes = 1 + maxSmallBacklogBytes
+	require.True(t, g.needsTurn(10))
+	g.worker.orderedGroups = slices.Repeat([]*Group{g}, minThrottledGroupCount)
+	require.False(t, g.needsTurn(10))
+	require.True(t, g.needsTurn(9))
+}

@@ -27,6 +27,9 @@ const (
 	minPacedLag = 500 * time.Millisecond
 	// catchUpTimeout ends the catch-up of a follower that does not answer. Its next response starts another.
 	catchUpTimeout = time.Second
+	// Among many groups, a backlog of up to maxSmallBacklogBytes does not wait for the turn. A turn takes at least a round trip
+	// and an fsync, and a successor's a tick, which adds up to minutes for thousands of groups (journal/many-elections.md).
+	maxSmallBacklogBytes = 64 << 10
 )
 
 // catchUp is one lagging follower of one group.
@@ -93,10 +96,14 @@ func (m *stateMachine) isFromLaggingFollower(response *raftpb.Message) bool {
 	return len(m.sparseIndex) > 2 && getFollowerIndex(response) < m.sparseIndex[len(m.sparseIndex)-2].index
 }
 
+// findIndexEntry returns the offset of the last entry of the sparse index at or before a Raft index, or 0 if there is none.
+func (m *stateMachine) findIndexEntry(index uint64) int {
+	return max(sort.Search(len(m.sparseIndex), func(candidate int) bool { return m.sparseIndex[candidate].index > index })-1, 0)
+}
+
 // isFarBehind reports whether the first stored entry after index is at least minPacedLag old.
 func (m *stateMachine) isFarBehind(index uint64) bool {
-	entryIndex := sort.Search(len(m.sparseIndex), func(candidate int) bool { return m.sparseIndex[candidate].index > index })
-	return m.getLagAfterEntry(max(entryIndex-1, 0)) >= minPacedLag
+	return m.getLagAfterEntry(m.findIndexEntry(index)) >= minPacedLag
 }
 
 // findCatchUp returns nil unless the follower is catching up.
@@ -150,22 +157,27 @@ func (c *catchUp) isSuccessor() bool {
 	return c.isPreferredLeader && !c.peer.leaderLoad.Load().GetDelaysReturn()
 }
 
-// admitRead reports whether the catch-up has the turn and the pacer's permission.
-func (c *catchUp) admitRead() bool {
+// needsTurn reports whether a follower at index must wait for the catch-ups that precede it.
+func (g *Group) needsTurn(index uint64) bool {
+	return !g.worker.hasManyGroups() || g.state.appliedBytes-g.state.sparseIndex[g.state.findIndexEntry(index)].appliedBytes > maxSmallBacklogBytes
+}
+
+// admitRead reports whether the catch-up of a follower at index has the pacer's permission, and the turn if it needs that.
+func (c *catchUp) admitRead(index uint64) bool {
 	g := c.group
 	appendedBytes := c.creditedBytes.TakeCredit(g.state.appliedBytes)
 	reader := admission.Follower
 	if c.isSuccessor() {
 		reader = admission.Successor
 	}
-	return c.peer.catchUps.getFirst() == c && g.host.ReplayPacer.AdmitRead(g.worker.now, reader, appendedBytes)
+	return (c.peer.catchUps.getFirst() == c || !g.needsTurn(index)) && g.host.ReplayPacer.AdmitRead(g.worker.now, reader, appendedBytes)
 }
 
 // stepResponse passes the oldest response to Raft, unless it must wait.
 func (c *catchUp) stepResponse() (isStepped bool) {
 	g, response := c.group, c.responses[0]
 	isFarBehind := g.isServing() && g.state.isFarBehind(getFollowerIndex(response))
-	if isFarBehind && !response.GetReject() && !c.isNeededForQuorum() && !c.admitRead() {
+	if isFarBehind && !response.GetReject() && !c.isNeededForQuorum() && !c.admitRead(getFollowerIndex(response)) {
 		return false
 	}
 	c.responses, c.expiry = slices.Delete(c.responses, 0, 1), g.worker.now
