@@ -56,7 +56,7 @@ test-race:
 	status=$$?; wait $$job || status=1; exit $$status
 
 test-long:
-	$(GO) test -timeout 60m ./test/audit -run RollingUpgrade -long
+	$(GO) test -timeout 60m ./test/audit -run 'RollingUpgrade|Marketplace|ManyIdle' -long
 	$(GO) test -timeout 60m ./test -run 'ResourcesLevelOff|OfTheLastRelease' -long
 	$(GO) test -timeout 0 -race -p 1 ./test/...
 	$(GO) test -timeout 60m ./test/simulation ./test/simulation/logcluster ./internal/metanode/membership -run MutationsAreDetected -mutations

@@ -160,7 +160,9 @@ func (m *marketplaceChecker) listMatches(read checkedCall) iter.Seq[*photo] {
 func (m *marketplaceChecker) checkCall(current checkedCall) {
 	switch current.Request.Operation {
 	case Insert, Update, Delete:
-		m.checkSkippedRows(current)
+		if m.checkSkippedRows(current); current.mirroredRows != nil {
+			m.checkMirroredRows(current)
+		}
 	case Count:
 		m.checkCountAndFacets(current)
 	case ReadFeed:

@@ -60,6 +60,9 @@ var plantedViolations = []plantedViolation{
 	{"wrong version", RuleContent, Get, 1, nil, func(c *marketplaceCall) { c.rows[0].version++ }},
 	{"wrong vector", RuleContent, Get, 1, nil, func(c *marketplaceCall) { c.rows[0].vectorHash++ }},
 	{"skip of a newer version", ruleVersion, Insert, 0, nil, func(c *marketplaceCall) { c.rowVersion, c.Response.SkippedKeys = 1<<60, c.Request.Keys }},
+	{"understated lag", ruleMirrorLag, Insert, 0, func(c *marketplaceCall) bool { return len(c.mirroredRows) > 0 && len(c.Response.SkippedKeys) == 0 }, func(c *marketplaceCall) {
+		c.mirroredRows = map[string]observedRow{c.Request.Keys[0]: {}}
+	}},
 	{"repeated change", ruleFeed, ReadFeed, 1, nil, func(c *marketplaceCall) { c.rows = append(c.rows, c.rows[0]) }},
 	{"omitted changes", ruleFeed, ReadFeed, 50, nil, func(c *marketplaceCall) { c.rows = nil }},
 }

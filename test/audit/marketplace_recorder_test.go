@@ -56,6 +56,8 @@ type marketplaceCall struct {
 	photos []*photo
 	// rowVersion is the version of all rows of a write, or 0.
 	rowVersion uint64
+	// mirroredRows is nil, or the result of a get of the keys of an insert from the mirror's target, once its lag has covered that.
+	mirroredRows map[string]observedRow
 
 	filter photoFilter
 	words  []int

@@ -1,11 +1,9 @@
 package audit
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -13,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -22,10 +19,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-const (
-	mirrorName               = "standby"
-	writerCount, readerCount = 6, 24
-)
+const writerCount, readerCount = 6, 24
 
 // marketplaceAudit runs the load of a stock photo site beside a mirror and a feed consumer.
 type marketplaceAudit struct {
@@ -38,7 +32,7 @@ type marketplaceAudit struct {
 }
 
 // TestMarketplaceUnderFaults checks every answer of filtered, keyword and hybrid searches, facets, ordered scans and the feed, and the
-// final rows of a mirror, while new topics arrive and nodes fail. It then requires the checker to detect planted violations.
+// lag and the final rows of a mirror, while new topics arrive and nodes fail. It then requires the checker to detect planted violations.
 func TestMarketplaceUnderFaults(t *testing.T) {
 	duration, seed := getRunParameters(t)
 	config := marketplaceConfig{dimension: 64, preloadRowCount: 12_000, maxShootSize: 300, rowsPerSecond: 1500, readsPerSecond: 200, rankedSearchPeriod: 1}
@@ -138,24 +132,7 @@ func (a *marketplaceAudit) recordHistory(duration time.Duration) {
 	}
 }
 
-func getMirrorArguments() []string {
-	return []string{"mirror", marketplaceName, mirrorName, "--shard-count", "5", "--timeout", harness.Timeout.String()}
-}
-
-// startMirror returns a function that kills the mirror, and requires that it has not exited before.
-func (a *marketplaceAudit) startMirror() (stopMirror func()) {
-	ctx, cancel := context.WithCancel(a.t.Context())
-	command := exec.CommandContext(ctx, harness.GetBinary(a.t), append(getMirrorArguments(), "--address", strings.Join(a.cluster.GetGRPCAddresses(), ","))...)
-	var output strings.Builder
-	command.Stdout, command.Stderr = &output, &output
-	require.NoError(a.t, command.Start())
-	return func() {
-		cancel()
-		assert.ErrorContains(a.t, command.Wait(), "killed", output.String())
-	}
-}
-
-// injectFault makes one fault or two overlapping ones. Most are of query nodes, which hold the indexes.
+// injectFault makes one fault. Most are of query nodes, which hold the indexes.
 func (a *marketplaceAudit) injectFault(restartMirror func()) {
 	c, queryNodes := a.cluster, a.cluster.SelectNodes("query")
 	for _, name := range []string{"list_extensions_total", "list_coded_searches_total", "list_searches_total"} {
@@ -197,17 +174,20 @@ func (a *marketplaceAudit) waitForCalls() {
 
 func summarizeMarketplace(checker *marketplaceChecker, calls []*marketplaceCall) string {
 	var events []Event
-	methodCounts, failureCounts := map[string]int{}, map[string]int{}
+	methodCounts, failureCounts, mirroredCount := map[string]int{}, map[string]int{}, 0
 	for _, call := range calls {
 		events = append(events, call.Event)
 		for _, method := range call.methods {
 			methodCounts[method]++
 		}
+		if call.mirroredRows != nil {
+			mirroredCount++
+		}
 		if failure := call.Response.Failure; failure != nil {
 			failureCounts[failure.Message[:min(len(failure.Message), 40)]]++
 		}
 	}
-	summary := fmt.Sprintf("%s; failures: %v; methods: %v; recall:", SummarizeHistory(events), failureCounts, methodCounts)
+	summary := fmt.Sprintf("%s; failures: %v; methods: %v; %d reads of the mirror; recall:", SummarizeHistory(events), failureCounts, methodCounts, mirroredCount)
 	for _, kind := range slices.Sorted(maps.Keys(checker.recallByKind)) {
 		summary += fmt.Sprintf(" %s %.3f of %d,", kind, checker.recallByKind[kind].getRecall(), checker.recallByKind[kind].expectedCount)
 	}
