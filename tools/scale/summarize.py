@@ -8,6 +8,7 @@ import csv
 import statistics
 import sys
 from collections import defaultdict
+from itertools import pairwise
 from pathlib import Path
 
 Sample = dict[str, float]
@@ -24,8 +25,7 @@ def compute_usage(samples: list[Sample]) -> dict[str, float]:
     """Returns one machine's shares of its CPU time in percent, and its rates."""
     # The counters of processes fall when one exits.
     sums = {
-        name: sum(max(later[name] - earlier[name], 0) for earlier, later in zip(samples, samples[1:]))
-        for name in samples[0]
+        name: sum(max(later[name] - earlier[name], 0) for earlier, later in pairwise(samples)) for name in samples[0]
     }
     seconds = sums["time"]
     total_ticks = sum(sums[name] for name in ("busy", "softirq", "idle", "iowait", "steal"))
