@@ -49,7 +49,7 @@ func (f *listFilter) release() {
 func (f *listFilter) prepare(scoredCountLimit int) {
 	if lookup := f.lookup; lookup.matches != nil && lookup.uncoveredRowCount == 0 {
 		switch {
-		case lookup.prefersCodes(scoredCountLimit) && f.selectCodes(maxSelectiveShare):
+		case lookup.prefersCodes(scoredCountLimit) && f.selectCodes(false):
 		case lookup.prefersListing():
 			f.listMatches(scoredCountLimit, lookup.getMaxLocatedCount())
 		default:
@@ -60,18 +60,24 @@ func (f *listFilter) prepare(scoredCountLimit int) {
 	f.evaluatesOnlyHits = f.listedRows == nil && f.lookup.uncoveredRowCount == 0 && f.lookup.decidesFilter(f.rowFilter) && f.lookup.selectsLiveRows(postings.MinMatchCount)
 }
 
-// selectCodes sets selection to the entries of the most selective operand that has codes. It asks for the codes of the more selective ones
-// that pass at most maxRequestedShare of the rows.
-func (f *listFilter) selectCodes(maxRequestedShare float64) (isSelected bool) {
-	for _, operand := range f.lookup.listCodableOperands() {
+// selectCodes sets selection to the entries of the most selective operand that has codes, and asks for the codes of the more selective ones.
+// isDistant is set once the search is known to be far from its matches.
+func (f *listFilter) selectCodes(isDistant bool) (isSelected bool) {
+	operands := f.lookup.listCodableOperands()
+	for index := 0; isDistant && index < len(operands); index++ {
+		f.search.RecordDistantMatches(operands[index].Column)
+	}
+	for _, operand := range operands {
+		if !isDistant && f.lookup.matches.EstimateShare(operand) > maxSelectiveShare && !f.search.DependsOnVectors(operand.Column) {
+			continue
+		}
 		if f.selection = f.search.SelectCodes(operand); f.selection != nil {
 			if f.workLimit = f.lookup.getWorkLimit(); f.lookup.fillsItsBuckets() {
 				f.workLimit = 0
 			}
 			return true
-		} else if f.lookup.matches.EstimateShare(operand) <= maxRequestedShare {
-			f.search.RequestCodes(operand.Column)
 		}
+		f.search.RequestCodes(operand.Column)
 	}
 	return false
 }
@@ -122,7 +128,7 @@ func (f *listFilter) checkWork() {
 	switch {
 	case f.needsRestart:
 	case f.mayRequestCodes && f.lookup.isFarFromMatches(f.testCount, f.passedCount):
-		f.mayRequestCodes, f.needsRestart = false, f.selectCodes(maxCodedShare)
+		f.mayRequestCodes, f.needsRestart = false, f.selectCodes(true)
 	case f.workLimit > 0 && f.exceedsWorkLimit():
 		f.needsRestart, f.prefersListing = true, true
 	}

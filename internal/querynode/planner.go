@@ -34,10 +34,10 @@ const (
 	maxScoredCount, scoredRowRatio = 1024, 64
 	// A search of the lists tests about as many rows as hold testsPerMatch matches. Up to minListedCount matches are always listed.
 	testsPerMatch, minListedCount = 200, 16384
-	// The codes of an attribute serve a lookup of one in maxCodedRowRatio to maxCodedShare of the rows. A lookup of at most
-	// maxSelectiveShare asks for them, and a wider one only if the search is far from its matches.
+	// The codes of an attribute serve a lookup of one in maxCodedRowRatio to maxCodedShare of the rows. Above maxSelectiveShare they
+	// cost more than they save, unless the attribute depends on the vectors.
 	maxCodedRowRatio                 = 1000
-	maxCodedShare, maxSelectiveShare = 0.75, 0.15
+	maxCodedShare, maxSelectiveShare = 0.75, 0.07
 	// With a selection, a search tests about selectedTestCount members of its groups.
 	selectedTestCount = 4096
 )

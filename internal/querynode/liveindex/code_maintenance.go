@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
@@ -52,7 +51,7 @@ func (g *codebookLists) maintainCodedColumns() {
 			return refusalTimes[key].IsZero() && g.getCodedColumns().findColumn(key) == nil
 		})
 		if index >= 0 && len(g.getCodedColumns()) < maxCodedColumnCount && !terms.IsBuilding() && len(g.listMissingShards(g.collection.listShards())) == 0 {
-			if !g.openColumn(keys[index], new(atomic.Int64), 1) {
+			if !g.openColumn(keys[index], &columnUsage{}, 1) {
 				refusalTimes[keys[index]] = time.Now()
 			}
 		}
@@ -67,7 +66,7 @@ func (g *codebookLists) refreshColumn(column *codedColumn, isFiltered bool) {
 	case !isFiltered || !g.hasMemoryForCodes(0):
 		g.closeColumn(column)
 	case time.Since(column.creationTime) > maxCodeAge || g.getLists().GetRowCount() > maxCodeGrowth*column.firstRowCount:
-		g.openColumn(column.key, column.lastUseTime, 1)
+		g.openColumn(column.key, column.usage, 1)
 		g.closeColumn(column)
 	default:
 		g.fillColumn(column, urgentWorkerCount)
@@ -99,7 +98,7 @@ func (g *codebookLists) serveColumnRequests() {
 }
 
 func (c *codedColumn) getIdleTime() time.Duration {
-	return time.Since(time.Unix(c.lastUseTime.Load(), 0))
+	return time.Since(time.Unix(c.usage.lastUseTime.Load(), 0))
 }
 
 // addRequestedColumn reports whether key has a column afterwards.
@@ -117,13 +116,13 @@ func (g *codebookLists) addRequestedColumn(key termquery.Column) bool {
 		}
 		g.closeColumn(idlest)
 	}
-	lastUseTime := new(atomic.Int64)
-	lastUseTime.Store(time.Now().Unix())
-	return g.openColumn(key, lastUseTime, urgentWorkerCount)
+	usage := &columnUsage{}
+	usage.lastUseTime.Store(time.Now().Unix())
+	return g.openColumn(key, usage, urgentWorkerCount)
 }
 
 // openColumn fails if the attribute has too few values, or the node too little memory. It needs codeMutex, as closeColumn and fillColumn do.
-func (g *codebookLists) openColumn(key termquery.Column, lastUseTime *atomic.Int64, maxWorkerCount int) (isOpen bool) {
+func (g *codebookLists) openColumn(key termquery.Column, usage *columnUsage, maxWorkerCount int) (isOpen bool) {
 	if g.ctx.Err() != nil || !g.hasMemoryForCodes(g.getLists().EstimateCodeByteCount()) {
 		return false
 	}
@@ -133,7 +132,7 @@ func (g *codebookLists) openColumn(key termquery.Column, lastUseTime *atomic.Int
 	}
 	column := &codedColumn{
 		key: key, buckets: buckets, codes: g.getLists().OpenCodeColumn(), creationTime: time.Now(), firstRowCount: g.getLists().GetRowCount(),
-		lastUseTime: lastUseTime, coverage: make([]shardCoverage, g.collection.schema.ShardCount),
+		usage: usage, coverage: make([]shardCoverage, g.collection.schema.ShardCount),
 	}
 	g.codedColumns.Store(new(append(slices.Clip(g.getCodedColumns()), column)))
 	if g.rowWriters.WaitForReaders(g.ctx) == nil {

@@ -15,7 +15,7 @@ import (
 // Invariant: a search selects the entry of every row that it may return. An arriving or moved row is added with its codes. The other rows,
 // which are older than the column or come from a segment, get theirs from fillColumn, and a search uses a column only if that covers its views.
 
-// codedColumn is the codes of one attribute. Only lastUseTime changes, and the contents of codes.
+// codedColumn is the codes of one attribute. Only the contents of usage and codes change.
 type codedColumn struct {
 	key          termquery.Column
 	buckets      *termindex.Buckets
@@ -23,10 +23,15 @@ type codedColumn struct {
 	creationTime time.Time
 	// firstRowCount is that of the lists at creationTime.
 	firstRowCount int64
-	// lastUseTime is that of the latest search, in Unix seconds.
-	lastUseTime *atomic.Int64
+	usage         *columnUsage
 	// coverage is indexed by shard.
 	coverage []shardCoverage
+}
+
+// columnUsage passes from a column to its successor. Its times are in Unix seconds.
+type columnUsage struct {
+	// lastUseTime is that of the latest search with the codes, and lastDistantTime that of the latest call of RecordDistantMatches.
+	lastUseTime, lastDistantTime atomic.Int64
 }
 
 // shardCoverage means that the rows of postings up to end have codes, unless they were dead at minApplied. It is zero for a shard without any.
@@ -85,6 +90,19 @@ func (s *Search) RequestCodes(key termquery.Column) {
 	}
 }
 
+// RecordDistantMatches notes that a filter on key has excluded the surroundings of a query.
+func (s *Search) RecordDistantMatches(key termquery.Column) {
+	if column := s.codedColumns.findColumn(key); column != nil {
+		column.usage.lastDistantTime.Store(time.Now().Unix())
+	}
+}
+
+// DependsOnVectors reports whether RecordDistantMatches has been called for key in the last minute. After that, one search finds out again.
+func (s *Search) DependsOnVectors(key termquery.Column) bool {
+	column := s.codedColumns.findColumn(key)
+	return column != nil && time.Since(time.Unix(column.usage.lastDistantTime.Load(), 0)) < time.Minute
+}
+
 // SelectCodes returns entries that include those of the rows which lookup selects, or nil unless all rows of the views have
 // codes in its column. It invalidates the previous selection.
 func (s *Search) SelectCodes(lookup *termquery.Selector) *postings.Selection {
@@ -92,8 +110,8 @@ func (s *Search) SelectCodes(lookup *termquery.Selector) *postings.Selection {
 	if column == nil {
 		return nil
 	}
-	if now := time.Now().Unix(); column.lastUseTime.Load() < now {
-		column.lastUseTime.Store(now)
+	if now := time.Now().Unix(); column.usage.lastUseTime.Load() < now {
+		column.usage.lastUseTime.Store(now)
 	}
 	for slot := range s.searcher.views {
 		if view := &s.searcher.views[slot]; view.View != nil {

@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,7 +93,7 @@ func TestSearchesHoldWhileRowsAndExtensionsChangeConcurrently(t *testing.T) {
 		})
 		repeatTask(5, func(random *rand.Rand) {
 			f.codeMutex.Lock()
-			if f.openColumn(compiled.GetSelector().Column, new(atomic.Int64), urgentWorkerCount); len(f.getCodedColumns()) > 1 {
+			if f.openColumn(compiled.GetSelector().Column, &columnUsage{}, urgentWorkerCount); len(f.getCodedColumns()) > 1 {
 				f.closeColumn(f.getCodedColumns()[0])
 			}
 			f.codeMutex.Unlock()
