@@ -34,7 +34,7 @@ Filters that pass 50%, 10% and 1% had the same or a higher recall at each offset
 | **Also weigh that count by the share of the first hits that outlast the merge, and keep the old rule in proportion to the near-duplicates** | -0.7 to 0.1 | Chosen |
 
 A shoot of 20 rarely has two members in one of 86 sets, so that set cannot count the poor searches that a missed shoot causes. The last rule therefore counts how often a later hit is a near-duplicate of the first,
-and scales that to the collection. Under `dot` the old rule stays. Up to 10 sets, nothing changes.
+and scales that to the collection. Under `dot` the old rule stays. Up to 10 sets, this changes nothing.
 
 | Rows, sets | Offset, before and after | Merged recall | Lists |
 |---|---|---|---|
@@ -45,3 +45,17 @@ and scales that to the collection. Under `dot` the old rule stays. Up to 10 sets
 | A dense cluster, 16 and 64 | 1.43 and 2.20, unchanged | 0.978, 0.985 | 520, 607 |
 
 Each row is the first calibration of its kind. Shoots of 20 around text embeddings get the lowest offset on 16 and 64 sets, with a recall of 0.99 and 0.6-0.8% of 1,000 queries below 0.5.
+
+## Poor searches on a few sets
+
+From five sets on, a search counts as poor if it misses 3 of its set's first 5 hits. On one of 12 nodes, with 43 million rows, that count decided the offset although none of 800 merged results was poor even at a recall of 0.94.
+Unless a later hit is a near-duplicate of the first, such a search now counts as the squared share of the hits that judge it: a quarter for 5 of 10. That weight is a choice, not a fit. One set is unaffected.
+
+| Six calibrations | Offsets | Lists and merged recall at their mean, interpolated |
+|---|---|---|
+| Before | 0.04 to 0.27 | 485, 0.976 |
+| After | -0.30 to 0.12 | 403, 0.969 |
+
+## What remains
+
+Many sets still exceed the target, at 0.98-0.99, and the lists for 0.975 would be a quarter fewer. A quarter of 1,024 queries has about six misses, so the offset also varies by 0.3 between calibrations.

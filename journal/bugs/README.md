@@ -343,6 +343,7 @@ The [journal](../README.md) has the design decisions.
 | [recall-before-calibration](recall-before-calibration.md) | Recall of long rows before the first calibration | Fixed |
 | [canceled-attempt-omits-matches](canceled-attempt-omits-matches.md) | A filtered search omitted matches while the codebook was extended | Fixed |
 | [recall-of-filtered-new-topics](recall-of-filtered-new-topics.md) | A query of a new topic misses neighbors if a filter excludes that topic | Fixed |
+| [recall-of-wide-new-shoots](recall-of-wide-new-shoots.md) | Searches in a wide shoot of a new topic stop too early on many mirror sets | Fixed |
 | [recall-beyond-the-first-cluster](recall-beyond-the-first-cluster.md) | A large or grouped search misses the neighbors beyond its own cluster | Fixed |
 | [recall-among-large-shoots](recall-among-large-shoots.md) | Over 1% of the searches miss most neighbors if all rows are in large shoots | Fixed |
 | [filter-timestamp-in-objects](filter-timestamp-in-objects.md) | Equality of objects or computed names compared declared timestamps as text | Fixed |

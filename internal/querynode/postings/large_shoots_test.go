@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -123,4 +125,27 @@ func TestSweepForgetsRemovedOutliers(t *testing.T) {
 	s.slot = m.allocateSlot(m.lists)
 	m.sweepLists()
 	require.Zero(t, m.lists.CountOutlierLists())
+}
+
+// A wide shoot of a topic that the codebook lacks is spread over many lists, and fills the sample from the first few. See journal/bugs/recall-of-wide-new-shoots.md.
+func TestRecallHoldsInWideShootsOfANewTopicAtTheLowestThreshold(t *testing.T) {
+	t.Parallel()
+	// The rows from 200,704 on are four such shoots. The trained rows are in random order, so that their first ones are a uniform sample.
+	const dimension, trainedRowCount, firstNewRow, newRowCount = 384, 200_000, 200_704, 2048
+	generator := synthetic.New(3, dimension)
+	fillNewPhoto := func(output []float32, index, photoSeed uint64) {
+		checker.FindShoot(firstNewRow+index%newRowCount).FillPhoto(output, generator.SelectTopic(synthetic.UnseenTopic), photoSeed)
+	}
+	set := functionSet{func(output []float32, index uint64) {
+		if index >= trainedRowCount {
+			fillNewPhoto(output, index, index)
+		} else {
+			checker.FindShoot(index*7919%trainedRowCount).FillPhoto(output, generator, index)
+		}
+	}, func(output []float32, index uint64) { fillNewPhoto(output, index*7919, ^index) }}
+	c := newCorpus(t, set, vector.Space{Dimension: dimension, Metric: vector.L2}, trainedRowCount, trainedRowCount+newRowCount)
+	w := c.newWorkload(t, 500, 10, "")
+	w.setCalibration(postings.Calibration{ThresholdOffset: -1.25, UsualProbeCount: 90})
+	// The recall varies by 0.02 with the codebook, so one corpus must exceed the target by that.
+	require.Greater(t, c.requireRecall(t, w, defaultTarget, 8, "new shoots").getRecall(), defaultTarget+0.02)
 }

@@ -143,8 +143,12 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 // computeGrowth returns the factor of the probe count at which the stopping score is expected to reach its threshold.
 // isOuterSample is set for the score of the matches beyond the query's cluster, which no calibration measures.
 func (p *prober) computeGrowth(score float64, isOuterSample bool) float64 {
-	query := p.finder.query
-	offset := query.Calibration.getThresholdOffset(p.finder.refiner.scanner.probeCount, isOuterSample || query.isFiltered() || p.remoteness >= 1)
+	query, probeCount := p.finder.query, p.finder.refiner.scanner.probeCount
+	if p.remoteness >= 1 {
+		// Even a short search of a new topic is unlike the measured ones (journal/bugs/recall-of-wide-new-shoots.md).
+		probeCount = math.MaxInt
+	}
+	offset := query.Calibration.getThresholdOffset(probeCount, isOuterSample || query.isFiltered() || p.remoteness >= 1)
 	return math.Exp((defaultThreshold + offset + float64(thresholdSlope*query.getTargetRecallAdjustment()) - score) / stoppingScoreSlope)
 }
 
