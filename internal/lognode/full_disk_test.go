@@ -83,7 +83,7 @@ func TestVoterWithAFullDiskRestartsAndCatchesUp(t *testing.T) {
 
 // A snapshot holds the retry tables, which here grow to three WAL files. The follower writes it, or receives it if it has missed that growth.
 func TestFollowerOnAFullDiskContinuesAfterALargeSnapshot(t *testing.T) {
-	const fileSize, volumeBytes, rowSize = 64 << 10, 24 * 64 << 10, 20_000
+	const fileSize, volumeBytes = 64 << 10, 24 * 64 << 10
 	for _, areTablesFilledFirst := range []bool{true, false} {
 		t.Run(fmt.Sprint("tables_first=", areTablesFilledFirst), func(t *testing.T) {
 			small := crashfs.New()
@@ -93,11 +93,7 @@ func TestFollowerOnAFullDiskContinuesAfterALargeSnapshot(t *testing.T) {
 			if areTablesFilledFirst {
 				c.fillRetryTable(collection, 3*fileSize)
 			}
-			for range volumeBytes / rowSize {
-				write := newWrite(0, "key")
-				write.Rows[0].Attributes = make([]byte, rowSize)
-				c.appendWrite(collection, write)
-			}
+			c.appendLargeRows(collection, volumeBytes)
 			c.requireRunningWhileFull(follower)
 			c.waitUntil("the full voter is not ready", func() bool { return !c.isReady(follower) })
 			if !areTablesFilledFirst {
@@ -111,6 +107,16 @@ func TestFollowerOnAFullDiskContinuesAfterALargeSnapshot(t *testing.T) {
 			require.Equal(t, head+1, c.appendWrite(collection, newWrite(0, "a")))
 		})
 	}
+}
+
+func (c *testCluster) appendLargeRows(collection *metapb.Collection, totalBytes int) (head uint64) {
+	const rowSize = 20_000
+	for range totalBytes / rowSize {
+		write := newWrite(0, "key")
+		write.Rows[0].Attributes = make([]byte, rowSize)
+		head = c.appendWrite(collection, write)
+	}
+	return head
 }
 
 func (c *testCluster) fillRetryTable(collection *metapb.Collection, encodedBytes int) {
@@ -135,8 +141,9 @@ func TestFollowerOutlastsRetryTablesThatItsVolumeCannotHold(t *testing.T) {
 	collection, follower := c.createUnsealedCollection(), c.nodes[2]
 	var head uint64
 	for range 6 {
-		c.fillRetryTable(collection, fileSize/3)
-		head = c.readHeads(collection)[0]
+		c.fillRetryTable(collection, fileSize/2)
+		// A truncation must free several times the size of the tables.
+		head = c.appendLargeRows(collection, 24*fileSize)
 		c.advanceCheckpoint(collection, 0, head)
 		time.Sleep(group.MaintenanceInterval)
 	}
