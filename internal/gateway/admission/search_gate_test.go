@@ -1,10 +1,14 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 func TestPeriodicBurstsDoNotProlongASearchOverload(t *testing.T) {
@@ -54,4 +58,41 @@ func TestOnsetOfAnOverloadDelaysFewSearches(t *testing.T) {
 	}
 	assert.Greater(t, answeredCount, int(duration/searchTime)*99/100)
 	assert.Less(t, lateCount, answeredCount/200)
+}
+
+// Two gateways share a node at 1.8 times its capacity (journal/bugs/unequal-search-refusals.md).
+func TestGatewaysShareTheRefusalsOfSearches(t *testing.T) {
+	const searchTime, duration, offeredShare = 500 * time.Microsecond, time.Minute, 0.9
+	type queuedSearch struct {
+		gatewayIndex int
+		permit       SearchPermit
+	}
+	var gates [2]SearchGate
+	var queue []queuedSearch
+	var answeredCounts [2]int
+	random := rand.New(rand.NewPCG(1, 0))
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += searchTime {
+		now := time.Unix(0, 0).Add(elapsed)
+		if len(queue) > 0 {
+			next := queue[0]
+			gates[next.gatewayIndex].FinishSearch(now, next.permit, &SearchOutcome{QueueWait: now.Sub(next.permit.startTime)})
+			queue = queue[1:]
+			answeredCounts[next.gatewayIndex]++
+		}
+		for index := range gates {
+			// The second gateway gets its load one second later, and the first has all of it until then.
+			searchCount := 1
+			if elapsed < time.Second {
+				searchCount = 2 * (1 - index)
+			}
+			for range searchCount {
+				if random.Float64() < offeredShare && gates[index].CheckOpen(now, now.Add(time.Minute)) == nil {
+					queue = append(queue, queuedSearch{index, gates[index].StartSearch(now)})
+				}
+			}
+		}
+	}
+	t.Logf("answered searches: %v", answeredCounts)
+	require.Greater(t, answeredCounts[0]+answeredCounts[1], int(duration/searchTime)*99/100)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, 2*answeredCounts[0], answeredCounts[1]) })
 }
