@@ -23,6 +23,7 @@ The [journal](../README.md) has the design decisions.
 | [replaced-gateway-fence](replaced-gateway-fence.md) | A gateway's replacement confirmed fences for it | Fixed |
 | [drained-log-nodes-alias-lease](drained-log-nodes-alias-lease.md) | Drained log nodes renewed an alias lease | Fixed |
 | [drained-name-reuse](drained-name-reuse.md) | A node under a drained name stayed idle | Fixed |
+| [unequal-search-refusals](unequal-search-refusals.md) | One gateway refuses the excess searches of all | Open |
 | [slow-senders-fill-credits](slow-senders-fill-credits.md) | Slow senders kept a collection overloaded, and stalled ones still can | Open |
 | [unconfirmed-absence-expires](unconfirmed-absence-expires.md) | An unconfirmed absence of a meta node ended the wait for a witness | Fixed |
 | [alias-switch-old-gateway](alias-switch-old-gateway.md) | An alias switch ignored a gateway of 0daf24f | Fixed |

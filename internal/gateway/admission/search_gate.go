@@ -20,7 +20,7 @@ const (
 	// maxSearchWait would delay over 1% of a minute's searches by more than 150 ms. It still applies to a stall.
 	maxBurstWait = 250 * time.Millisecond
 	// A queue that has overflowed absorbs no burst. Until overloadHoldTime passes without a refusal, searches of the index
-	// may therefore wait only standingSearchWait, not counting minUrgentQueueLength others. That term gives all gateways equal shares.
+	// may therefore wait only standingSearchWait, not counting minUrgentQueueLength others. That term gives all such gateways equal shares.
 	standingSearchWait = 30 * time.Millisecond
 	// That queue is replaced within standingRetryDelay. At twice the capacity 1% of the searches need eight attempts, so a longer
 	// delay would decide when their rows are findable.
