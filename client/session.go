@@ -51,12 +51,12 @@ func (s *session) addPosition(name, position string) *collectionPositions {
 	if position == "" {
 		return nil
 	}
-	var entries token.EntryBuffer
-	decoded, err := token.DecodeInto(&entries, position)
+	decoded, err := token.Borrow(position)
+	defer decoded.Release()
 	if err != nil {
 		return nil
 	}
-	if collection := s.advanceKnownShards(name, decoded); collection != nil {
+	if collection := s.advanceKnownShards(name, decoded.Token); collection != nil {
 		return collection
 	}
 	s.mutex.Lock()

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
+	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 )
@@ -47,13 +49,21 @@ func FromPositions(collectionID uint64, positions []uint64) Token {
 	return Token{collectionID, appendEntries(make([]Entry, 0, len(positions)), positions)}
 }
 
-// EntryBuffer lets the entries of a short-lived token stay on the stack, unless the collection has more shards than the default.
-type EntryBuffer [256]Entry
+// buffers is the temporary memory of one encoding or decoding. The 4 KiB of a usual token's entries would be costly on the
+// heap, and more so on the stack, which would grow in every call of a gateway (journal/search-fixed-cost.md).
+type buffers struct {
+	entries    []Entry
+	data, text []byte
+}
+
+var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 
 // EncodePositions is FromPositions followed by Encode.
 func EncodePositions(collectionID uint64, positions []uint64) string {
-	var buffer EntryBuffer
-	return Token{collectionID, appendEntries(buffer[:0], positions)}.Encode()
+	b := bufferPool.Get().(*buffers)
+	defer bufferPool.Put(b)
+	b.entries = appendEntries(b.entries[:0], positions)
+	return b.encodeToken(Token{collectionID, b.entries})
 }
 
 func appendEntries(entries []Entry, positions []uint64) []Entry {
@@ -88,8 +98,13 @@ func Merge(first, second Token) (Token, error) {
 
 // Encode returns the URL-safe text form of t.
 func (t Token) Encode() string {
-	data := make([]byte, 0, 32+3*len(t.Entries))
-	data = append(data, formatVersion)
+	b := bufferPool.Get().(*buffers)
+	defer bufferPool.Put(b)
+	return b.encodeToken(t)
+}
+
+func (b *buffers) encodeToken(t Token) string {
+	data := append(b.data[:0], formatVersion)
 	data = binary.LittleEndian.AppendUint64(data, t.CollectionID)
 	var nextShard uint32
 	var previousPosition uint64
@@ -106,26 +121,41 @@ func (t Token) Encode() string {
 		}
 		nextShard, entries = entries[runLength-1].Shard+1, entries[runLength:]
 	}
-	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
-	return textEncoding.EncodeToString(data)
+	b.data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
+	b.text = textEncoding.AppendEncode(b.text[:0], b.data)
+	return string(b.text)
 }
 
 // Decode parses the text form of a token.
 func Decode(text string) (Token, error) {
-	return decodeToken(make([]Entry, 0, min(len(text)/2, limits.MaxShardCount)), text)
+	decoded, err := Borrow(text)
+	defer decoded.Release()
+	return Token{decoded.CollectionID, slices.Clone(decoded.Entries)}, err
 }
 
-// DecodeInto is Decode with a result that may alias buffer.
-func DecodeInto(buffer *EntryBuffer, text string) (Token, error) {
-	return decodeToken(buffer[:0], text)
+// Borrowed is a token whose entries are valid until Release.
+type Borrowed struct {
+	Token
+	buffers *buffers
 }
 
-func decodeToken(entries []Entry, text string) (Token, error) {
+// Borrow is Decode without an allocation. The caller must release the result, also after an error.
+func Borrow(text string) (Borrowed, error) {
+	b := bufferPool.Get().(*buffers)
+	decoded, err := b.decodeToken(text)
+	return Borrowed{decoded, b}, err
+}
+
+// Release lets another token overwrite the entries.
+func (t Borrowed) Release() { bufferPool.Put(t.buffers) }
+
+func (b *buffers) decodeToken(text string) (Token, error) {
 	if len(text) > maxTextLength {
 		return Token{}, fmt.Errorf("%w: length %d exceeds %d", ErrMalformed, len(text), maxTextLength)
 	}
-	data, err := textEncoding.DecodeString(text)
-	if err != nil {
+	b.text = append(b.text[:0], text...)
+	data, err := textEncoding.AppendDecode(b.data[:0], b.text)
+	if b.data = data; err != nil {
 		return Token{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	if len(data) < headerSize+checksumSize {
@@ -138,11 +168,10 @@ func decodeToken(entries []Entry, text string) (Token, error) {
 	if crc32.Checksum(data[:checksumOffset], checksumTable) != binary.LittleEndian.Uint32(data[checksumOffset:]) {
 		return Token{}, fmt.Errorf("%w: checksum mismatch", ErrMalformed)
 	}
-	entries, err = decodeRuns(entries, data[headerSize:checksumOffset])
-	if err != nil {
+	if b.entries, err = decodeRuns(b.entries[:0], data[headerSize:checksumOffset]); err != nil {
 		return Token{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return Token{binary.LittleEndian.Uint64(data[1:]), entries}, nil
+	return Token{binary.LittleEndian.Uint64(data[1:]), b.entries}, nil
 }
 
 func decodeRuns(entries []Entry, data []byte) ([]Entry, error) {

@@ -92,7 +92,7 @@ func visitFields(data []byte, visit func(field []byte) error) error {
 	return nil
 }
 
-// These field numbers belong to Row.
+// These field numbers belong to Row, and the first to SearchRequest too.
 const vectorFieldNumber, attributesFieldNumber = 2, 3
 
 // rowAttributesField is the only field whose payload checkMessage leaves to mergeField.
@@ -104,6 +104,15 @@ func getPayload(field []byte, expectedNumber protowire.Number) (payload []byte) 
 		payload, _ = protowire.ConsumeBytes(field[tagSize:])
 	}
 	return payload
+}
+
+// mergeFieldWithVector is UnmarshalVTUnsafe for one field of a Row or a SearchRequest, except that its vector aliases field too.
+func mergeFieldWithVector(message Request, vector *[]float32, field []byte) error {
+	if components := getPayload(field, vectorFieldNumber); len(components) > 0 && len(components)%4 == 0 && len(*vector) == 0 {
+		*vector = cast.Slice[float32](components)
+		return nil
+	}
+	return message.UnmarshalVTUnsafe(field)
 }
 
 // mergeField is UnmarshalVTUnsafe for one field, except that a row's vector aliases it too, and that its attributes are
@@ -121,11 +130,7 @@ func (i *Insert) mergeField(field []byte) error {
 			attributesField = field
 			return nil
 		}
-		if components := getPayload(field, vectorFieldNumber); len(components) > 0 && len(components)%4 == 0 && len(row.Vector) == 0 {
-			row.Vector = cast.Slice[float32](components)
-			return nil
-		}
-		return row.UnmarshalVTUnsafe(field)
+		return mergeFieldWithVector(row, &row.Vector, field)
 	})
 	if err != nil || attributesField == nil {
 		return err

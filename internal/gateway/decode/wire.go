@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
@@ -40,6 +41,9 @@ func UnmarshalProtobuf(data []byte, request Request) error {
 	}
 	if update, isUpdate := request.(*Update); isUpdate {
 		return unmarshalRowByRow(data, update.UnmarshalVTUnsafe, update.encodeNewRow)
+	}
+	if search, isSearch := request.(*veclogv1.SearchRequest); isSearch {
+		return visitFields(data, func(field []byte) error { return mergeFieldWithVector(search, &search.Vector, field) })
 	}
 	return request.UnmarshalVTUnsafe(data)
 }

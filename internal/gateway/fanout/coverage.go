@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
@@ -84,14 +85,24 @@ type coverageTracker struct {
 	phase     searchPhase
 }
 
-func newCoverageTracker(shards []uint32, minimumPositions []uint64) *coverageTracker {
-	return &coverageTracker{
+// trackers recycles the 7 KiB of a tracker for 256 shards. No call refers to them.
+var trackers = sync.Pool{New: func() any { return new(coverageTracker) }}
+
+// reset discards all responses and calls. minimumPositions has an element for each shard of the collection.
+func (t *coverageTracker) reset(shards []uint32, minimumPositions []uint64) {
+	*t = coverageTracker{
 		shards:           shards,
-		progress:         make([]shardProgress, len(minimumPositions)),
+		progress:         resizeAndClear(t.progress, len(minimumPositions)),
 		minimumPositions: minimumPositions,
-		appliedPositions: make([]uint64, len(minimumPositions)),
+		appliedPositions: resizeAndClear(t.appliedPositions, len(minimumPositions)),
 		uncoveredCount:   len(shards),
 	}
+}
+
+func resizeAndClear[Element any](values []Element, length int) []Element {
+	values = slices.Grow(values[:0], length)[:length]
+	clear(values)
+	return values
 }
 
 // preferMirrors starts the rotation of routes.mirrorSets[i] at chosen[i]. With needsLists, the first uncovered shard of a set

@@ -73,3 +73,9 @@ func TestRouteTableSplitsShardsEvenly(t *testing.T) {
 	}
 	require.InDeltaMapValues(t, map[string]int{"a": 100, "b": 100, "c": 100}, shardCounts, 1)
 }
+
+func newCoverageTracker(shards []uint32, minimumPositions []uint64) *coverageTracker {
+	tracker := new(coverageTracker)
+	tracker.reset(shards, minimumPositions)
+	return tracker
+}

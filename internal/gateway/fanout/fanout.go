@@ -97,14 +97,16 @@ type fanOut[Response queryResponse] struct {
 
 // ReadShards returns responses that together cover each of query.Shards exactly once, and their position token.
 func ReadShards[Response queryResponse](ctx context.Context, reader *Reader, route *ReadRoute, query Query[Response]) (responses []Response, position string, err error) {
-	minimumPositions, err := reader.getMinimumPositions(ctx, route, query.Shards)
-	if err != nil {
+	tracker := trackers.Get().(*coverageTracker)
+	defer trackers.Put(tracker)
+	tracker.reset(query.Shards, resizeAndClear(tracker.minimumPositions, int(route.Schema.ShardCount)))
+	if err := reader.setMinimumPositions(ctx, route, query.Shards, tracker.minimumPositions); err != nil {
 		return nil, "", err
 	}
 	setCount := len(reader.getRoutes(route.Collection).mirrorSets)
 	read := fanOut[Response]{
 		reader: reader, route: route, query: query,
-		tracker: newCoverageTracker(query.Shards, minimumPositions), results: resultQueue[Response]{isReady: make(chan struct{}, 1)},
+		tracker: tracker, results: resultQueue[Response]{isReady: make(chan struct{}, 1)},
 		responses: make([]Response, 0, setCount), tracedCalls: make([]*replicaCall, 0, setCount),
 	}
 	if err := read.run(ctx); err != nil {
@@ -201,7 +203,8 @@ func (f *fanOut[Response]) cancelWork() {
 // restart discards all responses and calls.
 func (f *fanOut[Response]) restart() {
 	f.cancelCalls()
-	f.tracker, f.responses = newCoverageTracker(f.tracker.shards, f.tracker.minimumPositions), nil
+	f.tracker.reset(f.tracker.shards, f.tracker.minimumPositions)
+	f.responses = nil
 	f.startFirstPhase()
 }
 

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/goroutinepool"
@@ -88,32 +89,44 @@ func (r *Reader) RouteRead(ctx context.Context, request Request) (*ReadRoute, er
 		isStrong: request.GetConsistency() == ConsistencyStrong || time.Now().Before(r.strongReadDeadline),
 	}
 	for index, text := range request.GetPositions() {
-		var entries token.EntryBuffer
-		decoded, err := token.DecodeInto(&entries, text)
+		collectionID, err := route.addToken(text)
 		if err != nil {
-			return nil, apierror.NewInvalid("positions[%d]: value %.64q: %v", index, text, err)
+			return nil, apierror.NewInvalid("positions[%d]: %v", index, err)
 		}
-		if decoded.CollectionID != schema.Id {
-			state, err := r.GetCatalogStateForID(ctx, name, decoded.CollectionID)
+		if collectionID != schema.Id {
+			state, err := r.GetCatalogStateForID(ctx, name, collectionID)
 			if err != nil {
 				return nil, err
 			}
 			if expectedID == "" && state.ResolveName(name).GetId() != schema.Id {
 				return r.RouteRead(ctx, request)
-			} else if state.IsAliasTarget(name, decoded.CollectionID) {
+			} else if state.IsAliasTarget(name, collectionID) {
 				continue
 			}
 			return nil, apierror.NewInvalid("positions[%d]: token %.64q belongs to another collection: its ID is %s, and the ID of %q is %s",
-				index, text, shard.FormatCollectionID(decoded.CollectionID), schema.Name, shard.FormatCollectionID(schema.Id))
-		}
-		for _, entry := range decoded.Entries {
-			if entry.Shard >= schema.ShardCount {
-				return nil, apierror.NewInvalid("positions[%d]: token names shard %d, expected a shard below %d", index, entry.Shard, schema.ShardCount)
-			}
-			route.tokenPositions[entry.Shard] = max(route.tokenPositions[entry.Shard], entry.Position)
+				index, text, shard.FormatCollectionID(collectionID), schema.Name, shard.FormatCollectionID(schema.Id))
 		}
 	}
 	return route, nil
+}
+
+// addToken returns the collection of the token with text. It adds the token's positions only if that is the route's.
+func (r *ReadRoute) addToken(text string) (collectionID uint64, _ error) {
+	decoded, err := token.Borrow(text)
+	defer decoded.Release()
+	if err != nil {
+		return 0, fmt.Errorf("value %.64q: %w", text, err)
+	}
+	if decoded.CollectionID != r.Schema.Id {
+		return decoded.CollectionID, nil
+	}
+	for _, entry := range decoded.Entries {
+		if entry.Shard >= r.Schema.ShardCount {
+			return 0, fmt.Errorf("token names shard %d, expected a shard below %d", entry.Shard, r.Schema.ShardCount)
+		}
+		r.tokenPositions[entry.Shard] = max(r.tokenPositions[entry.Shard], entry.Position)
+	}
+	return decoded.CollectionID, nil
 }
 
 // ResolveHeads returns a route for many reads that meets the requirement of route, and needs no further call to the log.
@@ -152,17 +165,18 @@ func (r *ReadRoute) requiresOnlyServedPositions() bool {
 	return !r.isStrong
 }
 
-// getMinimumPositions returns, indexed by shard, the position that a view of each of shards must have applied.
-func (r *Reader) getMinimumPositions(ctx context.Context, route *ReadRoute, shards []uint32) ([]uint64, error) {
+// setMinimumPositions sets positions[s] to the position that a view must have applied, for each s in shards.
+func (r *Reader) setMinimumPositions(ctx context.Context, route *ReadRoute, shards []uint32, positions []uint64) error {
 	if route.isStrong {
 		// A confirmed head is at or past every served position and every valid token.
-		return r.validateTokens(ctx, route, shards)
+		heads, err := r.validateTokens(ctx, route, shards)
+		copy(positions, heads)
+		return err
 	}
-	positions := make([]uint64, route.Schema.ShardCount)
 	for _, shardIndex := range shards {
 		positions[shardIndex] = max(route.tokenPositions[shardIndex], route.ServedPositions[shardIndex].Load())
 	}
-	return positions, nil
+	return nil
 }
 
 // validateTokens returns the confirmed heads of shards, or an InvalidArgument error if a token is past one of them.

@@ -9,6 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/searchstream"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -144,7 +145,9 @@ func (r *reader) findBestHits(ctx context.Context, route *fanout.ReadRoute, quer
 	}
 	// A node would round the vector to the stored type anyway, so the smaller encoding changes no result. A search by text may have none.
 	if len(query.Vector) > 0 && r.Catalog.GetState().FeatureVersion >= feature.Version5 {
-		hits.packedVector = route.Space.Type.AppendEncoded(nil, query.Vector)
+		if hits.packedVector = vector.AsBytes(query.Vector); route.Space.Type != vectortype.Float32 {
+			hits.packedVector = route.Space.Type.AppendEncoded(nil, query.Vector)
+		}
 	}
 	read.Send, read.StartInStream, read.Refine, read.IsBackground = hits.sendCall, hits.startCallInStream, hits.mergeResponses, query.IsBackground
 	if read.UsesIndex = r.usesIndex(route, query.Exact); read.UsesIndex && !isGrouped {
