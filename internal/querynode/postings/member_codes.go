@@ -8,6 +8,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // The members of a large group get codes relative to its center, so that a search reads few of their vectors. Encoding needs the vectors, which a
@@ -129,11 +130,14 @@ type GroupEncoder struct {
 	storage *storage
 	coder   *ivf.MemberCoder
 	// remaining holds the member count and the ID of each group that the pass has yet to encode, in ascending order.
-	remaining     []uint64
-	rows          []replica.StoredRow
-	vectors       [centerMemberCount][]float32
-	center, codes []byte
-	prefetchSink  byte
+	remaining []uint64
+	// rows holds the live ones of the members that are being encoded, and rowIndexes their indexes among those.
+	rows       []replica.StoredRow
+	rowIndexes []int
+	// Each of vectors aliases its buffer or a stored row.
+	vectors, buffers [centerMemberCount][]float32
+	center, codes    []byte
+	prefetchSink     byte
 }
 
 // NewGroupEncoder returns an encoder for the lists of all extensions.
@@ -178,6 +182,7 @@ func (e *GroupEncoder) RunStep(views Views, rowCount int, maxByteCount int64) (i
 		_ = replica.GuardReads(views.IterateViews, func() error { return e.encodeGroup(views, id, table) })
 		rowCount -= len(e.rows)
 		clear(e.rows)
+		clear(e.vectors[:])
 	}
 	return false
 }
@@ -186,63 +191,62 @@ func (e *GroupEncoder) RunStep(views Views, rowCount int, maxByteCount int64) (i
 func (e *GroupEncoder) encodeGroup(views Views, id groupID, table *memberTable) error {
 	previous, members := table.codes.Load(), table.getMembers()
 	start := min(previous.getCount(), len(members))
-	members, e.rows = members[start:], e.rows[:0]
+	members, e.rows, e.rowIndexes = members[start:], e.rows[:0], e.rowIndexes[:0]
 	if end := slices.IndexFunc(members, func(m member) bool { return !views.includes(m.row) }); end >= 0 {
 		members = members[:end]
 		e.storage.queueGroupIfNeeded(id, table)
 	}
-	for batch := range slices.Chunk(members, filterGroupSize) {
-		e.prefetchSink += views.prefetchRows(len(batch), func(index int) reference { return batch[index].row })
-		for _, m := range batch {
-			row, isLive := views.findLiveRow(m.row)
-			if !isLive {
-				row = replica.StoredRow{}
-			}
-			e.rows = append(e.rows, row)
+	codeSize := e.coder.CodeSize()
+	e.codes = slices.Grow(e.codes[:0], len(members)*codeSize)[:len(members)*codeSize]
+	for index, m := range members {
+		if index%filterGroupSize == 0 {
+			e.prefetchSink += views.prefetchRows(min(filterGroupSize, len(members)-index), func(offset int) reference { return members[index+offset].row })
+		}
+		if row, isLive := views.findLiveRow(m.row); isLive {
+			e.rows, e.rowIndexes = append(e.rows, row), append(e.rowIndexes, index)
+		} else {
+			// A dead row gets a code that excludes nothing, because it may be live in the view of an older search.
+			e.coder.EncodeMember(e.codes[index*codeSize:], nil)
 		}
 	}
 	if previous != nil {
 		copy(e.center, previous.getCenter(e.coder))
-	} else if !e.computeCenter() {
+		e.coder.SetCenter(e.center)
+	} else if len(e.rows) < minCodedMemberCount/2 {
 		return nil
 	}
-	e.coder.SetCenter(e.center)
-	codeSize := e.coder.CodeSize()
-	e.codes = slices.Grow(e.codes[:0], len(e.rows)*codeSize)[:len(e.rows)*codeSize]
-	var verifier replica.RowVerifier
-	for index, row := range e.rows {
-		// A dead row gets a code that excludes nothing, because it may be live in the view of an older search.
-		var values []float32
-		if row.GetView() != nil {
-			if err := verifier.VerifyVector(row); err != nil {
-				return err
-			}
-			values = e.decodeVector(row, 0)
+	for first := 0; first < len(e.rows); first += centerMemberCount {
+		vectors, err := e.readVectors(e.rows[first:min(first+centerMemberCount, len(e.rows))])
+		if err != nil {
+			return err
 		}
-		e.coder.EncodeMember(e.codes[index*codeSize:], values)
+		if previous == nil && first == 0 {
+			e.coder.EncodeCenter(e.center, vectors)
+			e.coder.SetCenter(e.center)
+		}
+		for offset, values := range vectors {
+			e.coder.EncodeMember(e.codes[e.rowIndexes[first+offset]*codeSize:], values)
+		}
 	}
 	e.publishCodes(id, table.version, start)
 	return nil
 }
 
-// decodeVector returns memory that is valid until the next call with bufferIndex.
-func (e *GroupEncoder) decodeVector(row replica.StoredRow, bufferIndex int) []float32 {
-	return row.GetVectorType().Decode(row.GetStoredVector(), &e.vectors[bufferIndex])
-}
-
-// computeCenter fails if too few of rows are live. encodeGroup verifies them later.
-func (e *GroupEncoder) computeCenter() bool {
-	vectors := make([][]float32, 0, centerMemberCount)
-	for _, row := range e.rows {
-		if row.GetView() != nil && len(vectors) < centerMemberCount {
-			vectors = append(vectors, e.decodeVector(row, len(vectors)))
+// readVectors verifies and decodes up to centerMemberCount rows, whose cache misses overlap. The result is valid until the next call.
+func (e *GroupEncoder) readVectors(rows []replica.StoredRow) ([][]float32, error) {
+	var stored [centerMemberCount][]byte
+	for index, row := range rows {
+		stored[index] = row.GetStoredVector()
+	}
+	e.prefetchSink += vector.PrefetchSlices(stored[:len(rows)])
+	new(replica.RowVerifier).VerifyVectors(rows)
+	for index, row := range rows {
+		if err := row.GetView().GetCorruption(); err != nil {
+			return nil, err
 		}
+		e.vectors[index] = row.GetVectorType().Decode(stored[index], &e.buffers[index])
 	}
-	if len(vectors) < minCodedMemberCount/2 {
-		return false
-	}
-	e.coder.EncodeCenter(e.center, vectors)
-	return true
+	return e.vectors[:len(rows)], nil
 }
 
 // publishCodes appends e.codes to those of the first start members, unless members have left since version.
@@ -253,7 +257,7 @@ func (e *GroupEncoder) publishCodes(id groupID, version uint16, start int) {
 	if table == nil || table.version != version || table.codes.Load().getCount() != start {
 		return
 	}
-	previous, end := table.codes.Load(), start+len(e.rows)
+	previous, end := table.codes.Load(), start+len(e.codes)/coder.CodeSize()
 	codes := previous
 	if previous == nil || getCodesSize(coder, end) > int(previous.byteCount) {
 		if codes = s.newCodes(e.center, end); previous != nil {
