@@ -6,6 +6,8 @@ func detectInstructionSet() instructionSet { return portable }
 
 func findMaxMagnitudeSIMD([]float32) (maxBits uint32, count int) { return 0, 0 }
 
+func findMaxHalfMagnitudeSIMD([]uint16) (maxBits uint16, count int) { return 0, 0 }
+
 func (Type) encodeHalvesSIMD([]uint16, []float32) int { return 0 }
 
 func (Type) decodeHalvesSIMD([]float32, []uint16) int { return 0 }

@@ -47,6 +47,21 @@ func findMaxMagnitudeSIMD(values []float32) (maxBits uint32, count int) {
 	return slices.Max(lanes[:]), 16 * len(inputs)
 }
 
+func findMaxHalfMagnitudeSIMD(halves []uint16) (maxBits uint16, count int) {
+	if activeInstructionSet == portable {
+		return 0, 0
+	}
+	inputs, mask := cast.Slice[[16]uint16](halves), archsimd.BroadcastUint16x16(halfMagnitudeMask)
+	var maxima archsimd.Uint16x16
+	for index := range inputs {
+		maxima = maxima.Max(archsimd.LoadUint16x16(&inputs[index]).And(mask))
+	}
+	var lanes [16]uint16
+	maxima.Store(&lanes)
+	archsimd.ClearAVXUpperBits()
+	return slices.Max(lanes[:]), 16 * len(inputs)
+}
+
 func (t Type) encodeHalvesSIMD(halves []uint16, values []float32) int {
 	if activeInstructionSet == portable {
 		return 0

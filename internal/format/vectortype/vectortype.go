@@ -171,8 +171,9 @@ func (t Type) CanRepresent(values []float32) bool {
 }
 
 const (
-	magnitudeMask = 1<<31 - 1
-	infinityBits  = 0xff << 23
+	magnitudeMask     = 1<<31 - 1
+	halfMagnitudeMask = 1<<15 - 1
+	infinityBits      = 0xff << 23
 )
 
 // FindMaxMagnitude returns the largest absolute value, which is NaN if any value is.
@@ -183,6 +184,18 @@ func FindMaxMagnitude(values []float32) float32 {
 		maxBits = max(maxBits, math.Float32bits(value)&magnitudeMask)
 	}
 	return math.Float32frombits(maxBits)
+}
+
+// FindMaxHalfMagnitude is FindMaxMagnitude for a stored vector of a 16-bit type.
+func (t Type) FindMaxHalfMagnitude(data []byte) float32 {
+	halves := cast.Slice[uint16](data)
+	maxBits, count := findMaxHalfMagnitudeSIMD(halves)
+	for _, half := range halves[count:] {
+		maxBits = max(maxBits, half&halfMagnitudeMask)
+	}
+	var largest [1]float32
+	t.decodeHalves(largest[:], []uint16{maxBits})
+	return largest[0]
 }
 
 func (t Type) encodeHalves(halves []uint16, values []float32) {

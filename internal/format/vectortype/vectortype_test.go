@@ -109,6 +109,12 @@ func TestRoundAndFindMaxMagnitudeAcceptEveryLength(t *testing.T) {
 				require.Equal(t, expected, values)
 				values[count*int(vectorType)/3] = -3
 				require.EqualValues(t, 3, FindMaxMagnitude(values))
+				if vectorType != Float32 {
+					stored := vectorType.AppendEncoded(nil, values)
+					require.EqualValues(t, 3, vectorType.FindMaxHalfMagnitude(stored))
+					cast.Slice[uint16](stored)[count/2] = math.MaxUint16
+					require.True(t, math.IsNaN(float64(vectorType.FindMaxHalfMagnitude(stored))))
+				}
 			}
 		}
 	})

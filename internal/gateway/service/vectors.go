@@ -42,6 +42,9 @@ func (c *vectorConverter) convertRow(index int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if dataType == c.space.Type && c.space.IsOrdinaryHalfVector(data) {
+		return data, nil
+	}
 	values := dataType.Decode(data, &c.values)
 	if err := c.space.Validate(values); err != nil || !needsConversion(dataType, c.space) {
 		return data, err

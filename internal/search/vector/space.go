@@ -64,7 +64,7 @@ func (s Space) Validate(vector []float32) error {
 		return fmt.Errorf("dimension is %d, expected %d", len(vector), s.Dimension)
 	}
 	largest := vectortype.FindMaxMagnitude(vector)
-	if largest >= minOrdinaryMagnitude && largest <= maxOrdinaryMagnitude {
+	if isOrdinaryMagnitude(largest) {
 		return nil
 	}
 	squaredNorm := s.computeRoundedSquaredNorm(vector)
@@ -88,6 +88,15 @@ func (s Space) Validate(vector []float32) error {
 		}
 	}
 	return fmt.Errorf("norm is %.4g, which overflows float32 distances; the maximum is %.4g", math.Sqrt(squaredNorm), math.Sqrt(maxSquaredNorm))
+}
+
+func isOrdinaryMagnitude(largest float32) bool {
+	return largest >= minOrdinaryMagnitude && largest <= maxOrdinaryMagnitude
+}
+
+// IsOrdinaryHalfVector reports whether the space has a 16-bit type, and its stored vector in data passes Validate by its magnitude alone.
+func (s Space) IsOrdinaryHalfVector(data []byte) bool {
+	return s.Type.GetComponentSize() == 2 && len(data) == s.GetVectorSize() && isOrdinaryMagnitude(s.Type.FindMaxHalfMagnitude(data))
 }
 
 func (s Space) computeRoundedSquaredNorm(vector []float32) (squaredNorm float64) {
