@@ -132,12 +132,11 @@ type GroupEncoder struct {
 	// remaining holds the member count and the ID of each group that the pass has yet to encode, in ascending order.
 	remaining []uint64
 	// rows holds the live ones of the members that are being encoded, and rowIndexes their indexes among those.
-	rows       []replica.StoredRow
-	rowIndexes []int
-	// Each of vectors aliases its buffer or a stored row.
-	vectors, buffers [centerMemberCount][]float32
-	center, codes    []byte
-	prefetchSink     byte
+	rows          []replica.StoredRow
+	rowIndexes    []int
+	values        []float32
+	center, codes []byte
+	prefetchSink  byte
 }
 
 // NewGroupEncoder returns an encoder for the lists of all extensions.
@@ -182,7 +181,6 @@ func (e *GroupEncoder) RunStep(views Views, rowCount int, maxByteCount int64) (i
 		_ = replica.GuardReads(views.IterateViews, func() error { return e.encodeGroup(views, id, table) })
 		rowCount -= len(e.rows)
 		clear(e.rows)
-		clear(e.vectors[:])
 	}
 	return false
 }
@@ -216,37 +214,41 @@ func (e *GroupEncoder) encodeGroup(views Views, id groupID, table *memberTable) 
 		return nil
 	}
 	for first := 0; first < len(e.rows); first += centerMemberCount {
-		vectors, err := e.readVectors(e.rows[first:min(first+centerMemberCount, len(e.rows))])
-		if err != nil {
+		rows := e.rows[first:min(first+centerMemberCount, len(e.rows))]
+		if err := e.loadVectors(rows); err != nil {
 			return err
 		}
 		if previous == nil && first == 0 {
-			e.coder.EncodeCenter(e.center, vectors)
+			e.coder.EncodeCenter(e.center, len(rows), func(index int) []float32 { return e.decodeVector(rows[index]) })
 			e.coder.SetCenter(e.center)
 		}
-		for offset, values := range vectors {
-			e.coder.EncodeMember(e.codes[e.rowIndexes[first+offset]*codeSize:], values)
+		for offset, row := range rows {
+			e.coder.EncodeMember(e.codes[e.rowIndexes[first+offset]*codeSize:], e.decodeVector(row))
 		}
 	}
 	e.publishCodes(id, table.version, start)
 	return nil
 }
 
-// readVectors verifies and decodes up to centerMemberCount rows, whose cache misses overlap. The result is valid until the next call.
-func (e *GroupEncoder) readVectors(rows []replica.StoredRow) ([][]float32, error) {
+// loadVectors verifies up to centerMemberCount rows, whose cache misses overlap.
+func (e *GroupEncoder) loadVectors(rows []replica.StoredRow) error {
 	var stored [centerMemberCount][]byte
 	for index, row := range rows {
 		stored[index] = row.GetStoredVector()
 	}
 	e.prefetchSink += vector.PrefetchSlices(stored[:len(rows)])
 	new(replica.RowVerifier).VerifyVectors(rows)
-	for index, row := range rows {
+	for _, row := range rows {
 		if err := row.GetView().GetCorruption(); err != nil {
-			return nil, err
+			return err
 		}
-		e.vectors[index] = row.GetVectorType().Decode(stored[index], &e.buffers[index])
 	}
-	return e.vectors[:len(rows)], nil
+	return nil
+}
+
+// decodeVector returns memory that is valid until the next call.
+func (e *GroupEncoder) decodeVector(row replica.StoredRow) []float32 {
+	return row.GetVectorType().Decode(row.GetStoredVector(), &e.values)
 }
 
 // publishCodes appends e.codes to those of the first start members, unless members have left since version.

@@ -47,23 +47,34 @@ func (m *MemberCoder) CodeSize() int { return m.getScannedSize() }
 
 // mapVector writes v in units, relative to the codebook's center unless the metric is Dot. It fails if the squares of the result could overflow.
 func (m *MemberCoder) mapVector(output, v []float32) (isValid bool) {
-	t := m.transform
-	padVector(output, v)
-	if t.kernel.normalizeRow(output, t.space.Metric); t.space.Metric != vector.Dot {
-		t.kernel.combine(output, output, t.center, 1, -1)
-	}
-	t.kernel.combine(output, output, output, 1/t.unit, 0)
-	return t.computeDot(output, output) < maxWorkingNorm
+	m.normalizeVector(output, v)
+	return m.mapNormalizedVector(output)
 }
 
-// EncodeCenter writes the mean of vectors, which pass Space.Validate.
-func (m *MemberCoder) EncodeCenter(center []byte, vectors [][]float32) {
+func (m *MemberCoder) normalizeVector(output, v []float32) {
+	padVector(output, v)
+	m.transform.kernel.normalizeRow(output, m.transform.space.Metric)
+}
+
+func (m *MemberCoder) mapNormalizedVector(values []float32) (isValid bool) {
+	t := m.transform
+	if t.space.Metric != vector.Dot {
+		t.kernel.combine(values, values, t.center, 1, -1)
+	}
+	t.kernel.combine(values, values, values, 1/t.unit, 0)
+	return t.computeDot(values, values) < maxWorkingNorm
+}
+
+// EncodeCenter writes the mean of vectorCount vectors, which pass Space.Validate. Each must be valid until the next call of getVector.
+func (m *MemberCoder) EncodeCenter(center []byte, vectorCount int, getVector func(index int) []float32) {
 	k := m.transform.kernel
 	clear(m.center)
-	for _, v := range vectors {
-		if m.mapVector(m.offset, v) {
-			k.combine(m.center, m.center, m.offset, 1, 1/float32(len(vectors)))
-		}
+	for index := range vectorCount {
+		m.normalizeVector(m.offset, getVector(index))
+		k.combine(m.center, m.center, m.offset, 1, 1/float32(vectorCount))
+	}
+	if !m.mapNormalizedVector(m.center) {
+		clear(m.center)
 	}
 	largest := float32(minWorkingNorm)
 	for _, value := range m.center {

@@ -81,7 +81,7 @@ func TestMemberCodesBoundAndRankTheDistances(t *testing.T) {
 			members[index] = perturbRow(rows[0], 0.02, random)
 		}
 		center, code, blocks := make([]byte, coder.CenterSize()), make([]byte, coder.CodeSize()), make([]byte, memberCount*coder.CodeSize())
-		coder.EncodeCenter(center, members[:32])
+		coder.EncodeCenter(center, 32, func(index int) []float32 { return members[index] })
 		coder.SetCenter(center)
 		for index, member := range members {
 			coder.EncodeMember(code, member)
