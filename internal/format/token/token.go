@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"slices"
 	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
@@ -130,7 +129,10 @@ func (b *buffers) encodeToken(t Token) string {
 func Decode(text string) (Token, error) {
 	decoded, err := Borrow(text)
 	defer decoded.Release()
-	return Token{decoded.CollectionID, slices.Clone(decoded.Entries)}, err
+	if err != nil {
+		return Token{}, err
+	}
+	return Token{decoded.CollectionID, append([]Entry{}, decoded.Entries...)}, nil
 }
 
 // Borrowed is a token whose entries are valid until Release.
