@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// keyOverhead is the memory of one keyEntry and its map slot.
+	// keyOverhead is the memory of one keyEntry and its slots.
 	keyOverhead    = 64
 	typicalKeySize = 40
 	hashSpaceSize  = 1 << 32
@@ -45,11 +46,14 @@ type keyTable struct {
 	partitionStart, partitionEnd, partitionWidth uint64
 
 	seed maphash.Seed
-	// indexes maps a key's hash, or the next free value after a collision, to its index in entries.
-	indexes map[uint64]int32
+	// slots is a hash table with linear probing, whose length is a power of two. At most three quarters are used.
+	slots   []keySlot
 	entries []keyEntry
 	keys    []byte
 }
+
+// keySlot has an entryNumber of 0 if it is free, and otherwise of 1 plus an index in entries.
+type keySlot struct{ hash, entryNumber uint32 }
 
 func newKeyTable(memoryLimit int64, inputs []manifest.Segment) *keyTable {
 	rowCount := SumRowCounts(inputs)
@@ -57,7 +61,7 @@ func newKeyTable(memoryLimit int64, inputs []manifest.Segment) *keyTable {
 	capacity := rowCount / partitionCount
 	return &keyTable{
 		inputs: inputs, memoryLimit: memoryLimit, partitionWidth: uint64(hashSpaceSize/partitionCount + 1),
-		seed: maphash.MakeSeed(), indexes: make(map[uint64]int32, capacity), entries: make([]keyEntry, 0, capacity+capacity/16),
+		seed: maphash.MakeSeed(), slots: make([]keySlot, 1<<bits.Len64(uint64(capacity+capacity/2))), entries: make([]keyEntry, 0, capacity+capacity/16),
 	}
 }
 
@@ -71,20 +75,43 @@ func (t *keyTable) advancePartition() bool {
 }
 
 func (t *keyTable) isInPartition(key []byte) bool {
+	if t.partitionEnd-t.partitionStart == hashSpaceSize {
+		return true
+	}
 	// The keys of one shard share the low bits of this hash.
 	hash := xxhash.Sum64(key) >> 32
 	return t.partitionStart <= hash && hash < t.partitionEnd
 }
 
-// findEntry returns the entry of key, or nil and the slot of indexes that key would take.
-func (t *keyTable) findEntry(key []byte) (entry *keyEntry, slot uint64) {
-	for slot = maphash.Bytes(t.seed, key); ; slot++ {
-		index, used := t.indexes[slot]
-		if !used {
-			return nil, slot
+// findEntry returns the entry of key, or nil and the free slot that key would take.
+func (t *keyTable) findEntry(key []byte) (entry *keyEntry, slot *keySlot, hash uint32) {
+	hash = uint32(maphash.Bytes(t.seed, key))
+	for index := int(hash); ; index++ {
+		if slot = &t.slots[index&(len(t.slots)-1)]; slot.entryNumber == 0 {
+			return nil, slot, hash
 		}
-		if entry = &t.entries[index]; bytes.Equal(key, t.keys[entry.keyOffset:][:entry.keySize]) {
-			return entry, slot
+		if slot.hash != hash {
+			continue
+		}
+		if entry = &t.entries[slot.entryNumber-1]; bytes.Equal(key, t.keys[entry.keyOffset:][:entry.keySize]) {
+			return entry, slot, hash
+		}
+	}
+}
+
+// reserveSlot leaves a free slot after the next insertion.
+func (t *keyTable) reserveSlot() {
+	if 4*(len(t.entries)+1) <= 3*len(t.slots) {
+		return
+	}
+	previous := t.slots
+	t.slots = make([]keySlot, 2*len(previous))
+	for _, slot := range previous {
+		for index := int(slot.hash); slot.entryNumber != 0; index++ {
+			if target := &t.slots[index&(len(t.slots)-1)]; target.entryNumber == 0 {
+				*target = slot
+				break
+			}
 		}
 	}
 }
@@ -99,7 +126,7 @@ func visitKeysWithoutSizes(reader *segment.KeyReader, visit func(*segment.KeyCol
 // loadPartition reads the keys of the current partition, and halves it until they fit in memory.
 func (t *keyTable) loadPartition(ctx context.Context, store Store, visitKeys keyVisitor) error {
 	for {
-		clear(t.indexes)
+		clear(t.slots)
 		t.entries, t.keys = t.entries[:0], t.keys[:0]
 		var rowNumber uint
 		err := store.visitKeys(ctx, t.inputs, func(inputIndex int, reader *segment.KeyReader) error {
@@ -132,9 +159,10 @@ func (t *keyTable) addRows(columns *segment.KeyColumns, sizes []int32, inputInde
 		if !t.isInPartition(key) {
 			continue
 		}
-		entry, slot := t.findEntry(key)
+		t.reserveSlot()
+		entry, slot, hash := t.findEntry(key)
 		if entry == nil {
-			t.indexes[slot] = int32(len(t.entries))
+			*slot = keySlot{hash, uint32(len(t.entries) + 1)}
 			t.entries = append(t.entries, keyEntry{keyOffset: uint32(len(t.keys)), keySize: uint16(len(key)), firstInput: inputIndex})
 			t.keys, entry = append(t.keys, key...), &t.entries[len(t.entries)-1]
 		}
@@ -150,7 +178,7 @@ func (t *keyTable) markKeys(ctx context.Context, store Store, segments []manifes
 	markBatch := func(columns *segment.KeyColumns) error {
 		for row := range columns.RowCount() {
 			if key := columns.GetKey(row); t.isInPartition(key) {
-				if entry, _ := t.findEntry(key); entry != nil {
+				if entry, _, _ := t.findEntry(key); entry != nil {
 					mark(entry)
 				}
 			}

@@ -67,7 +67,7 @@ func newCountingStore(dimension int, keyDiskSize int64) *countingStore {
 }
 
 // appendDistinctSeals stores seals of rowCount rows with attributes, none of which is superseded.
-func (s *countingStore) appendDistinctSeals(t *testing.T, sealCount, rowCount int) manifest.Manifest {
+func (s *countingStore) appendDistinctSeals(t testing.TB, sealCount, rowCount int) manifest.Manifest {
 	seals, vector := make([][]record.Row, sealCount), make([]byte, 4*s.Objects.Dimension)
 	for index := range sealCount * rowCount {
 		seals[index/rowCount] = append(seals[index/rowCount], record.Row{Key: fmt.Append(nil, "key-", index), Attributes: []byte("abc"), Vector: vector})
@@ -189,4 +189,15 @@ func TestKeyDiskStaysWithinItsLimits(t *testing.T) {
 		require.Equal(t, size, s.Keys.disk.GetSize())
 		require.LessOrEqual(t, size, s.Keys.disk.MaxSize)
 	}
+}
+
+func BenchmarkEstimateSpace(b *testing.B) {
+	const sealCount, rowCount = 20, 2000
+	store := newCountingStore(4, 1<<30)
+	m := store.appendDistinctSeals(b, sealCount, rowCount)
+	for b.Loop() {
+		_, err := EstimateSpace(b.Context(), store.Store, m, RetainedTombstones{}, 1<<30)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*sealCount*rowCount), "ns/row")
 }
