@@ -24,7 +24,7 @@ func (s *Search) listIDs() []uint64 {
 
 // ExportProbeSet returns the probe set with which other nodes repeat the extent of the latest result, or nil if they must choose their own.
 func (s *Search) ExportProbeSet() *querypb.ProbeSet {
-	if s.searcher.HasScannedOnlyDriftedBlocks() {
+	if s.searcher.HasSkippedBlocks() {
 		return nil
 	}
 	extent, route := s.searcher.GetExtent(), s.searcher.GetRoute(maxPlannedListCount)

@@ -15,7 +15,8 @@ import (
 //
 // Each list therefore marks its blocks with drifted entries, and a drifted query with a long scan tries to scan only those, in all lists.
 // Invariant: that result stands only if its hits are far nearer than the best rows of the other blocks in the query's first lists.
-// Otherwise the search starts again, and scans all blocks (journal/index-drifted-search.md).
+// Otherwise the search keeps those hits, and scans the other blocks as a usual one does (journal/index-drifted-search.md). The fewer hits
+// those have, the earlier it stops, because it can miss no drifted row.
 
 const (
 	// The best evidenceMatchCount matches in the other blocks of the first evidenceListCount lists stand for all other rows. None of those is
@@ -25,6 +26,10 @@ const (
 	driftedMatchCount = 128
 	// A row of the query's topic is nearer than the query's own centroid by minTopicLead of that distance. No image is for a text.
 	minTopicLead = 0.22
+	// An attempt needs no such row while at most one in minCheapAttemptRatio entries is in a marked block. Real embeddings always have more.
+	minCheapAttemptRatio = 32
+	// The other blocks are assumed to have unseenHitCount more hits than those found, and at least minOtherHitShare of all.
+	unseenHitCount, minOtherHitShare = 0.5, 0.05
 )
 
 // blockSet has a bit for each block of a list. It repeats after 64 blocks, so it can include further ones.
@@ -69,11 +74,14 @@ type driftedSearch struct {
 	discardedProbeCount int
 	// minOtherDistance is the result of measureOtherBlocks. It is valid while the scanner has driftedBlocks.
 	minOtherDistance float32
+	// hits holds the best rows of the drifted blocks while the scanner has otherBlocks, and scoreOffset then adds to the stopping score.
+	hits        []match
+	scoreOffset float64
 }
 
-// HasScannedOnlyDriftedBlocks reports whether the latest result has no Extent that another search could follow.
-func (s *Searcher) HasScannedOnlyDriftedBlocks() bool {
-	return s.finder.refiner.scanner.blockChoice == driftedBlocks
+// HasSkippedBlocks reports whether the latest result has no Extent that another search could follow.
+func (s *Searcher) HasSkippedBlocks() bool {
+	return s.finder.refiner.scanner.blockChoice != allBlocks
 }
 
 // errPrefersDriftedBlocks ends the scan of all blocks.
@@ -88,6 +96,9 @@ func (s *Searcher) checkDriftedBlocks(ctx context.Context, probeCount int) error
 		s.drifted.isRejected || query.isCalibrating || query.MaxDistance != nil || !scanner.lists.codebook.IsDrifted(own.List, scanner.query.GetOwnEntry()) {
 		return nil
 	}
+	if int64(driftedCount)*minCheapAttemptRatio <= scanner.lists.entryCount.Load() {
+		return errPrefersDriftedBlocks
+	}
 	matches, err := s.finder.findMatches(ctx, minRescoringStep)
 	if err != nil {
 		return err
@@ -100,17 +111,67 @@ func (s *Searcher) checkDriftedBlocks(ctx context.Context, probeCount int) error
 
 // searchDriftedBlocks follows startHits. Unless isAnswered, it leaves a search of all blocks.
 func (s *Searcher) searchDriftedBlocks(ctx context.Context, query *Query) (isAnswered bool, err error) {
-	if !s.HasScannedOnlyDriftedBlocks() {
+	if !s.HasSkippedBlocks() {
 		return false, nil
 	}
-	if isAnswered, err = s.rescoreDriftedMatches(ctx, query); isAnswered || err != nil {
-		return isAnswered, err
+	// A deeper stage may need more drifted rows than the previous one has kept.
+	if !s.drifted.isRejected {
+		if isAnswered, err = s.rescoreDriftedMatches(ctx, query); !isAnswered && err == nil && !s.mayHaveFewMatches() {
+			isAnswered, err = s.searchOtherBlocks(ctx, query)
+		}
+		if isAnswered || err != nil {
+			return isAnswered, err
+		}
 	}
 	s.drifted.isRejected = true
-	s.restartScan(query, allBlocks)
-	err = s.prepareQuery(ctx, query)
+	return false, s.restartSearch(ctx, query, allBlocks, nil)
+}
+
+// restartSearch starts with the first lists, and with driftedHits.
+func (s *Searcher) restartSearch(ctx context.Context, query *Query, choice blockChoice, driftedHits []match) error {
+	s.restartScan(query, choice)
+	s.drifted.hits, s.drifted.scoreOffset = nil, 0
+	err := s.prepareQuery(ctx, query)
 	s.startHits(query)
-	return false, err
+	s.drifted.hits = driftedHits
+	s.addHits(driftedHits, true)
+	return err
+}
+
+// searchOtherBlocks follows the scan of the drifted blocks. It has no answer with fewer than TopK hits, because a block that
+// is marked between the two scans is in neither.
+func (s *Searcher) searchOtherBlocks(ctx context.Context, query *Query) (isAnswered bool, err error) {
+	s.drifted.isRejected = true
+	if _, err := s.finder.findMatches(ctx, max(query.TopK, driftedMatchCount)); err != nil {
+		return false, err
+	} else if _, err := s.rescoreBestMatches(ctx, query.TopK); err != nil {
+		return false, err
+	}
+	hits := make([]match, len(s.hits))
+	for index, hit := range s.hits {
+		hits[index] = match{row: hit.StoredRow, distance: hit.Distance, isRescored: true}
+	}
+	if err := s.restartSearch(ctx, query, otherBlocks, hits); err != nil {
+		return false, err
+	}
+	for previousOffset := math.Inf(1); ; previousOffset = s.drifted.scoreOffset {
+		if s.drifted.scoreOffset = s.computeDriftedOffset(query); s.drifted.scoreOffset >= previousOffset {
+			return len(s.hits) == query.TopK, nil
+		}
+		if _, err := s.findHits(ctx, query.TopK); err != nil {
+			return false, err
+		}
+	}
+}
+
+// computeDriftedOffset grants all allowed misses to the hits that are not drifted.
+func (s *Searcher) computeDriftedOffset(query *Query) float64 {
+	neededCount := query.countNeededHits(query.TopK)
+	bound, otherCount := s.getHitBound(neededCount), neededCount
+	for index := 0; index < len(s.drifted.hits) && otherCount > 0 && s.drifted.hits[index].distance <= bound; index++ {
+		otherCount--
+	}
+	return -thresholdSlope * math.Log(min(max((float64(otherCount)+unseenHitCount)/float64(neededCount), minOtherHitShare), 1))
 }
 
 // restartScan discards all but the rows with the query's own entry and the counts of the work.

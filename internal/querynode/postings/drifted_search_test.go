@@ -54,12 +54,32 @@ func TestSearchOfANewTopicScansOnlyItsBlocks(t *testing.T) {
 		query.TargetRecall = defaultTarget
 		first, err := c.searcher.Search(t.Context(), c.slots, &query)
 		require.NoError(t, err)
-		require.True(t, c.searcher.HasScannedOnlyDriftedBlocks())
-		query.TopK = 3 * driftedRowCount
-		deeper, err := c.searcher.Deepen(t.Context(), &query)
-		require.NoError(t, err)
-		require.False(t, c.searcher.HasScannedOnlyDriftedBlocks())
-		require.Len(t, deeper.Hits, query.TopK)
-		require.Greater(t, deeper.ProbeCount, first.ProbeCount)
+		require.True(t, c.searcher.HasSkippedBlocks())
+		// The second stage adds the other blocks, and the third starts again with all.
+		for _, topK := range []int{2 * driftedRowCount, 3 * driftedRowCount} {
+			query.TopK = topK
+			deeper, err := c.searcher.Deepen(t.Context(), &query)
+			require.NoError(t, err)
+			require.Equal(t, topK == 2*driftedRowCount, c.searcher.HasSkippedBlocks())
+			require.Len(t, deeper.Hits, topK)
+			require.Greater(t, deeper.ProbeCount, first.ProbeCount)
+		}
 	}
+}
+
+func TestSearchWithFewMatchesInANewTopicStopsEarlyAmongTheOtherRows(t *testing.T) {
+	t.Parallel()
+	c := newDriftedCorpus(t, 768, 30_000, 50)
+	// The topic has about 15 matches, so the tenth is not far nearer than the other rows.
+	w := c.newWorkload(t, 100, 10, "attributes.random < 0.3")
+	// A search that may have to be exact scans all blocks instead.
+	var allBlockTotals, otherBlockTotals searchTotals
+	for index := range w.queries {
+		c.runSearch(t, w, defaultTarget, &allBlockTotals)
+		w.queries[index].HasManyMatches = true
+		c.runSearch(t, w, defaultTarget, &otherBlockTotals)
+	}
+	t.Logf("%d entries, and %d in all blocks", otherBlockTotals.scannedCount, allBlockTotals.scannedCount)
+	require.Less(t, otherBlockTotals.scannedCount, allBlockTotals.scannedCount/2)
+	c.requireRecall(t, w, defaultTarget, 1, "few matches in the topic")
 }

@@ -110,7 +110,7 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 			if err != nil {
 				return err
 			}
-			scoreOffset := float64(nearnessWeight*nearness) - float64(remotenessWeight*s.remoteness)
+			scoreOffset := float64(nearnessWeight*nearness) - float64(remotenessWeight*s.remoteness) + s.drifted.scoreOffset
 			if growth = s.computeGrowth(s.computeReachScore(sample, bestCount)+scoreOffset, false); growth <= 1 {
 				if growth, err = s.computeOuterGrowth(ctx, query.countNeededHits(judgedCount), scoreOffset); err != nil {
 					return err

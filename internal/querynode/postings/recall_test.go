@@ -90,7 +90,7 @@ func (c *corpus) searchNodes(t *testing.T, query postings.Query, nodeCount int, 
 	for node := range nodeCount {
 		result, err := c.searcher.Search(t.Context(), c.selectNodeSlots(node, nodeCount), &query)
 		require.NoError(t, err)
-		if hits = append(hits, result.Hits...); node == 0 && !c.searcher.HasScannedOnlyDriftedBlocks() {
+		if hits = append(hits, result.Hits...); node == 0 && !c.searcher.HasSkippedBlocks() {
 			query.Extent, query.Route = new(c.searcher.GetExtent()), cloneRoute(c.searcher.GetRoute(40))
 		}
 		totals.probeCount, totals.rescoredCount = totals.probeCount+result.ProbeCount, totals.rescoredCount+result.RescoredRowCount

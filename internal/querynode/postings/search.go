@@ -163,7 +163,8 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 		hitCount = min(hitCount, minJudgedHitCount)
 	}
 	for ; ; hitCount = min(4*hitCount, query.TopK) {
-		if err := s.widenProbes(ctx, hitCount); errors.Is(err, errPrefersDriftedBlocks) {
+		isExhausted, err := s.findHits(ctx, hitCount)
+		if errors.Is(err, errPrefersDriftedBlocks) {
 			if err := s.scanDriftedBlocks(ctx, query); err != nil {
 				return Result{}, err
 			}
@@ -171,15 +172,19 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 		} else if err != nil {
 			return Result{}, err
 		}
-		isExhausted, err := s.rescoreWithOutliers(ctx, func() float32 { return s.getHitBound(query.countPossibleHits(hitCount)) },
-			func() (bool, error) { return s.rescoreBestMatches(ctx, hitCount) })
-		if err != nil {
-			return Result{}, err
-		}
 		if result, err := s.completeResult(ctx, isExhausted); err != nil || result.IsExact || hitCount == query.TopK || len(s.hits) < hitCount {
 			return result, err
 		}
 	}
+}
+
+// findHits scans and rescores for hitCount hits, and reports whether it has rescored every match of the scanned lists.
+func (s *Searcher) findHits(ctx context.Context, hitCount int) (isExhausted bool, _ error) {
+	if err := s.widenProbes(ctx, hitCount); err != nil {
+		return false, err
+	}
+	return s.rescoreWithOutliers(ctx, func() float32 { return s.getHitBound(s.finder.query.countPossibleHits(hitCount)) },
+		func() (bool, error) { return s.rescoreBestMatches(ctx, hitCount) })
 }
 
 // completeResult takes whether every match of the scanned lists has been rescored.
