@@ -143,7 +143,8 @@ func (m *marketplaceChecker) checkSourcePhoto(read checkedCall, photos []*photo)
 		return
 	}
 	counts := recallCounts{expectedCount: 1}
-	if !slices.Contains(photos, source) {
+	// Other photos of a large shoot can be nearer to a near-duplicate than its source is.
+	if !slices.Contains(photos, source) && (len(photos) < read.query.TopK || m.computeDistance(read, source) < read.rows[len(photos)-1].distance) {
 		counts.missCount = 1
 	}
 	if read.queryKind == ownVectorKind && counts.missCount > 0 {
