@@ -2,7 +2,7 @@
 
 ## Problem
 
-Both query replicas and the flush node encode each row, which takes about 2.5 cores in `marketplace` with AVX2. The two products of the projection were 40% of that.
+Both query replicas and the flush node encode each row, which takes about 2 cores in `marketplace` with AVX2. The two products of the projection were 40% of that.
 The disassembly showed that **about 40% of the instructions of most kernels computed addresses**. Go 1.26 spends two `LEA` on each SIMD load from an indexed element,
 and folds a constant offset into the load only if a loop carries the pointer. Two virtual cores share one core's dispatch, so such instructions are not free.
 

@@ -141,3 +141,19 @@ Its effect on query nodes was within the noise.
 |---|---|---|
 | 150/s | 2,428, 2,568, 2,140 | 2,043, 2,122, 1,814 |
 | 16 callers | 1,039, 1,376, 977 | 886, 1,197, 897 |
+
+## The token's buffer, and the memory of a read
+
+**Keeping a token's entries on the stack had been a mistake.** It saved 6 µs in `RouteRead`, but its 4 KB made the stack of every call grow once more, and the profile charged that to the runtime.
+The entries, and the 7 KB with which a read tracks 256 shards, now come from pools. The vector of a search aliases its request, and so does the one for the query nodes if it is float32.
+
+Both gateways ran at the same time on the same query nodes, with 1,000 unfiltered searches/s each over 300,000 text embeddings. The changes were not measured separately.
+
+| µs a search | Before | After |
+|---|---|---|
+| Gateway | 459, 481, 398 | 439, 455, 380 |
+| Go client | 392, 398, 371 | 395, 421, 370 |
+
+**That is 5%, so the target of half is still missed.** With 64 callers on saturated cores, the earlier gateway took 186 µs: 56 in the handler, 37 in gRPC's reader and writer, 32 in the stream to the query node,
+27 in the scheduler and 9 in stack growth, of which about 6 remain. The query node took 532 µs, of which about 380 were the search of the lists. A public stream for searches would remove perhaps 50 µs,
+which is 7% of both, and would need its own admission, cancellation and limits on responses. It was not built.

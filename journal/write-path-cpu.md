@@ -115,3 +115,38 @@ by compaction, with 0.2 µs. Checks that were inlined into other functions are n
 
 **What remains** is mostly per message. The largest items of the log nodes in `production` are socket writes (13 µs), WAL writes and syncs (14), the scheduler (10) and the runtime's monitor (11, which larger machines reduce).
 No function of their own exceeds 3 µs. Reaching 0.7 needs fewer messages, as one leader gives, together with one encoding for each row. Neither is a small change.
+
+## A third pass, on five cores
+
+**The target is still missed, and no item above 2% was found that is safe to remove.** A profile of the whole `marketplace` load at 7df2122e, on a fresh 32-vCPU VM, guided this pass.
+The gains below were measured alone, alternately, on five cores of a loaded Zen 5 VM. Their sum was not measured.
+
+| Kept | Before | After |
+|---|---|---|
+| [Fewer instructions for an index entry](encoding-kernels.md), µs with AVX2 on a busy machine | 9.9, 9.6, 9.9 | 8.6, 7.6, 8.2 |
+| The gateway validates a 16-bit vector by its largest magnitude, without a buffer of 3 KB; µs for a request of one row | 1.22, 1.26, 1.37 | 0.08, 0.10, 0.11 |
+| A compaction's key table uses open addressing and one hash. A space estimate reads five keys for each written row; ns a key in `BenchmarkEstimateSpace` | 157, 222, 225 | 113, 166, 135 |
+| The encoder of a group's codes loads 32 vectors together, and maps only their mean; its time as a multiple of that of `EncodeMember`, in profiles of a cluster | 1.8, 2.3 | 1.9, 2.1 |
+
+The last change shows **no gain on this machine**, whose vectors were nearly as quick to read without it. It stays because that multiple was 2.7 on the fresh VM, where the encoder took a whole core.
+Most of that core was the backlog of the preload, since it encoded several times the rows that arrived.
+
+### Rejected
+
+The first two rows ran both builds at the same time on the same cores. Figures are µs a row.
+
+| Idea | Result |
+|---|---|
+| Profile-guided optimization, from profiles of all roles | Servers: 344 for 335, in one run. The code waits for memory and the kernel, not for calls. A build took 94 s instead of 19 |
+| Huge pages for the heap of every role | Servers: 496 and 470 for 459 and 447, although the log nodes' page faults fell from 1.4 a row to 0.04 |
+| The client sends 256 single rows in turn to each of its connections, so that frames are fuller | Gateway: 31.6, 31.1 and 31.3 for 34.4, 33.5 and 32.9. The acknowledgement's p50 was 13.3, 8.5 and 8.6 ms for 8.6, 7.1 and 6.5 |
+| [Frames of 6 ms](marketplace-tail.md#cpu-time) from half of the cores and 96 calls, instead of two thirds and 128 | With the mode forced, at 20,000 rows/s, servers took 105-117 for 120-138 in six pairs. The p99 was higher in five of them: 31-108 ms for 28-53. It would lower the count of busy cores, but add no capacity, because a saturated machine already has such frames |
+| A float16 decoder with 30% fewer AVX2 instructions | 162, 159 and 163 ns for 165, 192 and 162. Its share of a profile is cache misses |
+| A cache of shoots that the generator's threads share, and SIMD for its noise | No gain |
+
+| Not built | Why |
+|---|---|
+| All log leaders on one node | A slow leader [resigns](slow-log-node.md) by comparing itself with the other leaders, so a lone one never would, and its failure would stop every group. With frames of 6 ms it would save about 0.8 of 24 cores (estimated) |
+| The gateway computes each entry | About 0.75 cores (estimated), because the rows of a new topic must still be encoded on the query nodes. A gateway has no access to the object store's codebooks, and the WALs would grow by 5% |
+| One product of the projection for several rows | The products take 0.6 cores, and would perhaps halve. A record has about one row, so the batch would have to span the shards of a delivery |
+| Pacing merges on a busy machine | Bursts of 800-900 MB/s saturated the cores of one run for 2 to 7 s. They are probably merges, of which four run at once on each flush node. It could not be tested at that size, and must not let the segment count pass its bound |
