@@ -5,11 +5,11 @@
 Two billion rows of 768 dimensions on 12 mirror pairs give a query node 167 million rows. If its mirror fails, it receives all 3,000 calls/s. The targets are 3 ms of CPU time a call on 16 cores,
 with a quarter of the node's files cached, and 64 GiB of memory for serving and retraining. Above 4.3 ms a call, 12 pairs are too few.
 
-**Neither target has been shown.** The slice of one of 12 nodes has not completed in four attempts. A slice of one of 86 nodes, with a seventh of those rows and all files cached, took 3.70 ms a call.
+**The cost of a call on one of 12 nodes has not been measured end to end**, in seven attempts. Its lists were measured in process, and its memory in a real node. A call to one of 86 nodes fell from 3.70 to 1.56 ms.
 
 ## Method
 
-A search reads only the lists of its own topic. `veclog bench slice` therefore loads one of the four generated topics of one node's shards, in `int8`, and installs a codebook that it trains for all 2 billion rows.
+A search reads only the lists of its own topic. `veclog bench slice` therefore installs a codebook that it trains for all 2 billion rows, and loads one of the four generated topics of one node's shards, in `int8`.
 The other query nodes stay empty. It sends the node the calls that a gateway would, for the top 10. A third have a range filter, and most follow a [plan](search-plan.md).
 
 ```sh
@@ -17,7 +17,8 @@ veclog bench slice --profile-dir profiles
 veclog bench slice --query-nodes 86 --page-cache-share 1 --duration 15s --profile-dir profiles/86
 ```
 
-The second command gives the node its share in the [planned full-size run](full-size-plan.md). Both ran at 68fd0737 on an otherwise idle VM with 32 AMD EPYC cores without AVX-512, and 128 GiB. All nodes shared 16 of the cores.
+The first needs about 25 minutes and 41 GB of disk. The second gives the node its share in the [planned full-size run](full-size-plan.md).
+The runs were on otherwise idle VMs with 32 AMD EPYC cores without AVX-512, and 128 GiB. All nodes shared 16 of the cores.
 
 | Bias | Effect |
 |---|---|
@@ -29,85 +30,107 @@ The second command gives the node its share in the [planned full-size run](full-
 | The empty nodes and the other roles share the 16 cores | Latency includes waiting for a core |
 | Each figure is from one run | The variation is unknown |
 
-## One of 12 nodes: four failed attempts
+The figures *in process* come from [a program with the same lists](merged-recall-calibration.md#method), under cosine, which knows the true top 10 of the topic's 500 million rows. It timed planned calls on one core of a busy Zen 5 VM,
+with the AVX2 kernels. It generated each rescored vector, which took about 0.2 ms of a call.
+
+## One of 86 nodes
+
+The node had 3 shards, 5,856,922 rows, 268,359 lists and 5.8 GB of files, all cached. In both runs, all 45,000 calls of the 15 s completed, with no wrong answer.
+Cells have 68fd0737, and then 7df2122e, which has the [calibration for the merged result](merged-recall-calibration.md) and [entry codes](entry-codes.md). The runs did not alternate, and may have had different hosts.
+
+| Calls | ms a call | Lists | Entries | Rescored vectors |
+|---|---|---|---|---|
+| **All** | **3.70, 1.56** | 1,743, 812 | 143,000, 63,000 | 22, 20 |
+| Planned, unfiltered | 3.11, 1.06 | 1,365, 619 | 138,000, 63,000 | 24, 23 |
+| Planned, 50% pass the filter | 3.88, 1.97 | 1,579, 717 | 160,000, 72,000 | 22, 20 |
+| Planned, 10% | 5.47, 1.97 | 2,180, 1,019 | 220,000, 81,000 | 16, 15 |
+| Planned, 1% | 8.09, 1.92 | 3,764, 1,872 | 73,000, 37,000 | 11, 11 |
+| Planning | 7.06, 2.38 | 1,786, 840 | 144,000, 64,000 | 25, 24 |
+
+The first row has the CPU time of the node's process, and the others the time that the responses report. The p50 fell from 7.9 to 2.4 ms, and the p99 from 170 to 9.5. Of 100 calls, 97 and 96 returned the node's nearest row.
+
+**The cause was the calibration**, which delivered a merged recall of 0.9985. The scan was a lesser one.
+
+## The scan
+
+At 7df2122e, 68% of the node's CPU time was the scan: 26% loading entries, 8% loading the lists' states, 14% the kernels, and 5% listing the blocks. The changes below are later, and were measured only in process.
+Variants alternated every 20 calls in one process, for three to six passes.
+
+| Change | Gain alone, 86 nodes | 12 nodes |
+|---|---|---|
+| Skip the radii of pages without groups | 3-5% | 4-5% |
+| Load a page's radii with its blocks, and touch the ends of later pages between the loads of earlier ones | 5-9% | 3-5% |
+| Keep the codebook's flag for a local table in a bitmap, so that a planned call reads no node | 2-4% | Not measured |
+
+| Not kept | Result |
+|---|---|
+| Loading eight pages together instead of four | No better than the second change; slower than before without touching their ends first |
+| Loading the next lists' states between the loads of entries | No gain. The page walks limit both |
+| Huge pages for the Go heap, which holds those states | Not measurable beside the noise |
+| A weight of 0, 0.8 or 1.2 for a list's radius in the order, instead of 0.4 | At equal entries, the recall changed by 0.001, -0.004 and -0.010 |
+| No entry codes for a broad filter in a planned call | Not built: an estimated 2% |
+
+**Roofline.** An entry has 41 scanned bytes, so one of 12 nodes reads 12 MB for a call. Those loads took about 1.1 ms, which is 11 GB/s and [the limit of one core](index-search-cost.md#roofline) for such pieces.
+They are half of the call, so only fewer bytes can halve it. Two designs could, and neither was built:
+
+- A first pass over the upper bit plane, with a short header, would read about 20 bytes. It needs another page layout, and helps only codes of two bits under a tight bound.
+- Separating a list's entries by the norm of their residual would let far lists skip their outer rows. It needs two tails for each list.
+
+## In process, before and after
+
+Cells have 2f0f532e, and then ccf6acf9, each with its own first calibration. The times are three alternating runs of 800 planned, unfiltered calls.
+
+| Node | Rows | Merged recall | Lists | Entries | µs before | After |
+|---|---|---|---|---|---|---|
+| One of 86, 768 dimensions | 5.9 million | 0.9985, 0.990 | 1,617, 679 | 167,000, 71,000 | 1,627; 1,449; 1,852 | 871; 870; 922 |
+| One of 32, 64 dimensions | 15.6 million | 0.9975, 0.989 | 959, 552 | 253,000, 147,000 | 1,221; 1,447; 1,398 | 833; 821; 891 |
+| One of 12, 768 dimensions | 43 million | 0.976, 0.972 | 488, 435 | 350,000, 312,000 | 2,740; 1,888; 2,711 | 2,461; 3,042; 1,654 |
+
+**The last row shows no gain beside the noise of the machine.** It rescores 32 rows, and a filter that passes 10% takes 1.5 times the lists.
+
+## One of 12 nodes: seven failed attempts
 
 | Attempt | Failure | Change |
 |---|---|---|
 | 1 | It filled the 78 GB disk | 2c66e0f1 limits the log's backlog and the rewriting of segments |
 | 2 | The index did not become ready, probably because the default memory limit divides the machine among the empty nodes too | 2e48ef1b sets `--memory-limit=58GiB` |
-| 3, at 68fd0737 | A call failed with `the node covered 21 of 22 shards` | 34666f73 keeps the coordinator from changing the weights |
-| 4, at 34666f73 | It filled the disk again, after 303 s, on another host | None yet. The load does not wait for garbage collection, as that of `production` does in `waitForDiskSpace` |
+| 3 | A call failed with `the node covered 21 of 22 shards`, probably after a shard move | 34666f73 keeps the coordinator from changing the weights |
+| 4 | It filled the disk again | 599a792d waits for garbage collection. **That was a wrong guess** |
+| 5, 6 | The same. Without a codebook, the node keeps 1 kB a row of codes for exact scans, in unlinked files that the benchmark did not count | The codebook now precedes the load |
+| 7, at 61422975, with `--lists 540000` | A timeout of 1,450 s around the command ended it while it planned its first calls | None is needed. Training took 7 minutes, and the load 16, at 45,000 rows/s |
 
-The third attempt passed both earlier failures. It ended before its first measurement, so it gave no CPU time, memory, recall or profile.
+**The cost of a call is therefore calculated.** In process, and without the generated vectors, 312,000 entries of one of 12 nodes take 3.5 times as long as 62,000 of one of 86.
 
-| Step | Seconds |
+| Step | ms |
 |---|---|
-| Start the cluster, and load and flush 22 shards (43 million rows, calculated) | 425 |
-| Train the codebook, build the index, and wait until the nodes are idle | 341 |
-| Plan about 82,000 calls, 16 at a time, and stop the cluster after the error | 53 |
+| About 0.9 of the measured 1.06 ms grow 3.5 times, and the changes of the scan save 12% | 2.9 |
+| With filters, planning and the cost of a call: 1.25 to 1.47 times that. The latter is the ratio of the 86-node run | 3.7-4.3 |
+| Three quarters of 30 rescored rows come from the disk, at 19-45 µs each | **4.1-5.3** |
 
-**The probable cause is a shard move.** This follows from the code, and is unconfirmed, because the node logs were not retrieved.
-
-1. Planning keeps the measured node busy, while the other 11 are idle.
-2. After a round of 30 s, the coordinator [lowers the weight](query-capacity.md) of a node whose utilization exceeds 0.4, and moves up to a quarter of its shards.
-3. The benchmark still selects the 22 shards that the node had at the start, and treats a partial answer as an error.
-
-The move would be correct for a real cluster, whose gateways follow it. The alternative is that one shard was stale for the call's whole wait of 1 s. The error cannot distinguish the two, since a node reports
-`omission_cause` only if it omits every shard. In the run with 86 nodes, planning and measuring together took under 45 s, and no call failed.
-
-## One of 86 nodes
-
-The node had 3 shards, 5,856,922 rows, 268,359 lists and 5.7 GB of files, all cached. Starting and loading took 24 s, and training and indexing 124 s.
-All 45,000 calls of the 15 s completed, with no wrong answer. Of 100 calls, 97 returned the node's nearest row.
-
-| Calls | Count | ms a call | Lists | Entries | Rescored vectors | p50, ms | p99, ms |
-|---|---|---|---|---|---|---|---|
-| **All** | 45,000 | **3.70** | 1,743 | 142,732 | 22 | 7.9 | 169.7 |
-| Planned, unfiltered | 29,769 | 3.11 | 1,365 | 138,366 | 24 | 7.3 | 173.8 |
-| Planned, 50% pass the filter | 4,890 | 3.88 | 1,579 | 159,942 | 22 | 7.3 | 105.9 |
-| Planned, 10% | 4,946 | 5.47 | 2,180 | 220,300 | 16 | 8.7 | 106.2 |
-| Planned, 1% | 4,874 | 8.09 | 3,764 | 73,326 | 11 | 11.8 | 113.1 |
-| Planning | 521 | 7.06 | 1,786 | 143,639 | 25 | 11.8 | 173.1 |
-
-The first row has the CPU time of the node's process. The others have the time that the responses report, whose weighted mean is higher, at 4.04 ms.
-All processes together took 4.52 ms a call, or 13.6 of the 16 cores. Just before the calls they used 6.49 cores, 2.17 of them in the 86 query nodes.
-
-**The expectation that the full codebook reduces a call's entries to a third was wrong.** The [rehearsals](full-size-plan.md#the-rehearsals-on-machines) scanned 120,000 entries under a fifth of the lists, and this run 138,000 without a filter.
-An earlier in-process measurement of this slice, with an earlier stopping rule, scanned 37,000 entries and found the nearest row in 90-91% of its searches. This run found it in 97%, so the calibration for 3 of 256 shards may
-demand more than the merged result needs. That was not tested.
-
-### Profile
-
-The command that printed the profile kept only ranks 33 to 70 by cumulative time. **The 32 functions above 11% were lost**, so the table omits the largest costs. Its rows overlap.
-
-| Function | Cumulative | Flat |
-|---|---|---|
-| `ivf.Query.GetProbes`, which orders lists | 10.4% | 0.1% |
-| `postings.listScanner.loadLists` | 8.7% | 6.3% |
-| `postings.Searcher.Deepen` | 7.7% | 0% |
-| `ivf.applyFactorsAVX2` | 5.0% | 4.3% |
-| `postings.listScanner.addRuns` | 4.1% | 1.5% |
-| `postings.Calibrator.MeasureQuery`, a calibration that ran during the calls | 3.4% | 0% |
-| `ivf.lookUpHalfLine` | 3.1% | 3.0% |
-| `postings.Searcher.rescoreWithOutliers` | 2.7% | 0% |
-| `postings.listScanner.computeMasks` | 2.2% | 0.5% |
+At 3,000 calls/s the node would also read about 40 GB/s of memory, which 16 vCPUs may not get. A node of this size requests twice the lists, which [saved 28% of the entries](index-second-entry.md#more-lists-with-one-entry)
+on other data. It gets them only if a flush node has the memory for a training of about 38 GB.
 
 ## Memory
 
-The node of the 86-node run had 2.42 GB of anonymous memory after the calls, and 0.01 GB when empty. That is 411 bytes a row, including the codebook, each list's overhead and garbage.
-One size cannot separate these fixed costs from those of a row, so **both rows below are calculated**, for 167 million rows with one entry each. A retraining holds two sets of lists.
+| Node | Lists | Rows | Anonymous memory |
+|---|---|---|---|
+| Attempt 7, before the load | 537,000 | 0 | 1.8 GB |
+| Attempt 7, after the load | 537,000 | 43 million | 7.6 GB |
+| One of 86, after its calls | 268,000 | 5.9 million | 2.2 GB |
 
-| Assumption | Serving | Retraining |
+The first two give 135 bytes a row, which agrees with the [17.5 bytes of key index and 116 of lists](large-nodes.md) of a small node. They precede the calls, and so the codes of filters.
+The second and third give 146 bytes, which includes the larger codebook.
+
+| Calculated for 167 million rows with one entry each | Serving | Retraining, with two sets of lists |
 |---|---|---|
-| A row takes [17.5 bytes of key index and 116 of lists](large-nodes.md). The remaining 1.6 GB are fixed, and a retraining doubles them | 24 GB (22 GiB) | 45 GB (42 GiB) |
-| All 411 bytes grow with the rows, and a retraining adds 116. This is an upper bound | 69 GB (64 GiB) | 88 GB (82 GiB) |
-
-The first is the more plausible, but it rests on sizes that were measured on 2.5 million rows. The 12-node slice would give the second size that decides between them.
+| 135 bytes a row | 24 GB (23 GiB) | 46 GB (42 GiB) |
+| 146 bytes a row | 26 GB (24 GiB) | 47 GB (44 GiB) |
 
 ## Verdict
 
 | Target | Result |
 |---|---|
-| 3,000 calls/s on 16 cores at 3 ms each (4.3 ms for 12 pairs), with a quarter of the files cached | **Not measured, and probably missed.** A seventh of the rows, all cached, took 3.70 ms |
-| 167 million rows serve and retrain in 64 GiB | **Not established.** A retraining needs 42 GiB by the likelier calculation, and at most 82 GiB |
-| 3,000 calls/s on the 7 cores of each of 86 machines | **Missed on this CPU.** The calls took 11.1 cores. Seven allow 2.3 ms a call, or about 1,900 calls/s at the measured cost, before writes and stolen CPU time |
+| 3,000 calls/s on 16 cores at 3 ms each, with a quarter of the files cached | **Not measured, and missed by the calculation** |
+| At most 4.3 ms, so that 12 pairs suffice | **Not measured, and probably missed** with the usual codebook, at a calculated 4.1-5.3 ms |
+| 167 million rows serve and retrain in 64 GiB | Met by extrapolation from 43 million rows. No retraining ran |
+| 3,000 calls/s on the 7 cores of each of 86 machines | The calls took 4.7 cores, before writes and stolen CPU time. The plan's 1.3 ms a call was **missed**, at 1.56 |
