@@ -28,9 +28,9 @@ const (
 )
 
 type marketplaceConfig struct {
-	dimension, preloadRowCount, maxShootSize int
-	metric                                   client.Metric
-	rowsPerSecond, readsPerSecond            int
+	dimension, preloadRowCount, maxShootSize   int
+	metric                                     client.Metric
+	rowsPerSecond, readerCount, readsPerSecond int
 	// One in rankedSearchPeriod approximate searches is compared with the whole ranking.
 	rankedSearchPeriod int
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-const writerCount, readerCount = 6, 24
+const writerCount = 6
 
 // marketplaceAudit runs the load of a stock photo site beside a mirror and a feed consumer.
 type marketplaceAudit struct {
@@ -35,17 +35,23 @@ type marketplaceAudit struct {
 // lag and the final rows of a mirror, while new topics arrive and nodes fail. It then requires the checker to detect planted violations.
 func TestMarketplaceUnderFaults(t *testing.T) {
 	duration, seed := getRunParameters(t)
-	config := marketplaceConfig{dimension: 64, preloadRowCount: 12_000, maxShootSize: 300, rowsPerSecond: 1500, readsPerSecond: 200, rankedSearchPeriod: 1}
+	config := marketplaceConfig{dimension: 64, preloadRowCount: 12_000, maxShootSize: 300, rowsPerSecond: 1500, readerCount: 24, readsPerSecond: 200, rankedSearchPeriod: 1}
+	var environment []string
 	if harness.IsLongRun() {
 		duration = max(duration, 2*time.Minute)
-		config = marketplaceConfig{dimension: 768, preloadRowCount: 60_000, maxShootSize: 3000, rowsPerSecond: 800, readsPerSecond: 200, rankedSearchPeriod: 8}
-		if seed%3 == 0 {
+		config = marketplaceConfig{dimension: 768, preloadRowCount: 60_000, maxShootSize: 3000, rowsPerSecond: 800, readerCount: 24, readsPerSecond: 200, rankedSearchPeriod: 8}
+		switch seed % 3 {
+		case 0:
 			config.dimension, config.preloadRowCount, config.rowsPerSecond = 96, 300_000, 2000
+		case 2:
+			// Few cores make these reads queue, be preempted and be refused, and rows are spilled.
+			config.readerCount, config.readsPerSecond, config.rankedSearchPeriod = 400, 800, 30
+			environment = []string{"GOMAXPROCS=2", "VECLOG_GROWING_MEMORY_LIMIT=2MiB"}
 		}
 	}
 	config.metric = []client.Metric{client.L2, client.Cosine}[seed%2]
 	trainingRows := fmt.Sprint("--index-training-rows=", config.preloadRowCount*9/10)
-	cluster := harness.StartCluster(t, devcluster.Config{QueryNodeCount: 2 + int(seed/2%2), GatewayCount: 2, ExtraFlags: map[string][]string{
+	cluster := harness.StartCluster(t, devcluster.Config{QueryNodeCount: 2 + int(seed/2%2), GatewayCount: 2, Environment: environment, ExtraFlags: map[string][]string{
 		"flush": {"--target-segment-count=6", "--gc-grace-period=5s", trainingRows}, "log": {"--retention-time=2s"},
 		"query": {"--map-local-objects=false", trainingRows},
 	}})
@@ -92,11 +98,11 @@ func (a *marketplaceAudit) recordHistory(duration time.Duration) {
 	defer recorder.isStopping.Store(true)
 	// The writers share two clients, whose concurrent writes are batched.
 	clients := []*client.Client{a.cluster.NewClient(client.Config{}), a.cluster.NewClient(client.Config{})}
-	for index := range writerCount + readerCount {
+	for index := range writerCount + recorder.config.readerCount {
 		worker := recorder.newWorker(clients[index%len(clients)], 2+index)
 		rate, sendCall := float64(recorder.config.rowsPerSecond)/writerCount, worker.sendRandomWrite
 		if index >= writerCount {
-			rate, sendCall = float64(recorder.config.readsPerSecond)/readerCount, worker.sendRandomRead
+			rate, sendCall = float64(recorder.config.readsPerSecond)/float64(recorder.config.readerCount), worker.sendRandomRead
 		}
 		load.Go(func() error { return recorder.runPaced(rate, func() (int, error) { return sendCall(ctx) }) })
 	}
