@@ -73,6 +73,17 @@ That 10x is worse than before. The gateway gets less than its need of the shared
 
 **The floor is the cost of a refusal**: by profile, about 0.1 ms over gRPC, and 0.27 ms over HTTP with a new connection. 2,000 callers and a wait of 1 s therefore take 0.2 and 0.5 cores. Only a longer wait lowers that, and an HTTP caller's timeout is unknown.
 
+A later build ran for 10 s per load on four cores of a fresh machine, beside six other clusters, with one core for the gateway. The capacity drifted between 76 and 165 inserts/s over HTTP, and 168 and 278 over gRPC.
+
+| Load | Goodput over gRPC, % | Timeouts | Over HTTP, % | Timeouts |
+|---|---|---|---|---|
+| 2,000 callers, three runs | 82, 94, 89 | 0 | **32**, **62**, **73** | 2,647, 30, 14 |
+| 3x | 104 | 0 | 95 | 0 |
+| 10x | 109 | 0 | **65** | 1 |
+
+The HTTP targets are therefore **missed** on one gateway core. With 28% of a core for the gateway and for the generator, less than the refusals need, goodput was 4 to 29% and thousands of calls timed out.
+No change was made. A limit on the rate of accepted connections would cost no CPU time, but it turns refusals into timeouts, also for searches.
+
 ### Costs
 
 `veclog bench peak-768 --rows-per-s 8000` for 8 s, three alternating runs: the gateway used 2.44, 2.60 and 2.21 CPU seconds before, and 2.55, 2.58 and 2.65 after. The median acknowledgement took 23, 17 and 54 ms before, and 31, 23 and 16 ms after.

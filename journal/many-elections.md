@@ -41,11 +41,11 @@ returns 16 flush shards in each round, and every node's work for a round grows w
 | Rejected | Reason |
 |---|---|
 | At most 8 returns of a leadership for each tick | Built. The zone's log node voted after 40 s instead of 17 s, and calls failed for 36 s. That run began on a busier cluster, but showed no gain |
-| Electing the groups with waiting calls first | On paper. A client without a leader sends nothing, so it needs a new call. It is the next step for restarts |
+| Electing the groups with waiting calls first | On paper. A client without a leader sends nothing, so it needs a new call. |
 
 ## Restarts
 
-**The target is still missed on three cores.** These runs have 15 nodes on loopback at normal priority, with their data in memory. Four inserts and four counts a second go to one busy collection or a random idle one.
+The target was still missed on three shared cores ([later results](#batched-fences-and-paced-returns)). These runs have 15 nodes on loopback at normal priority, with their data in memory. Four inserts and four counts a second go to one busy collection or a random idle one.
 The hypervisor took 3% to 41% of the CPU time, and each run began with the placements that the previous one had left. Differences between single rows are therefore weak evidence.
 
 | Cause, from profiles and logs | Change |
@@ -71,11 +71,43 @@ Each row adds to the previous ones. The times are the start of the last failed i
 | E | Over 70 s for both, with 35 peer failures | Stopped after 20 s of failures |
 | F | 59 s, 58 s, with no peer failure. Most counts worked from 25 s | About 21 s for both. From 40 s on, rebalancing made 23% of the inserts fail |
 
-A wrong guess was that the flush shards' return is the main cause: B alone moves its cost to a later time, when it still saturates the cores. Fewer and larger rounds were not tried.
-After a kill of all nodes, 8,000 fences keep the meta and flush nodes busy for most of a minute, so batched fences are the next step.
+A wrong guess was that the flush shards' return is the main cause: B alone moves its cost to a later time, when it still saturates the cores.
+After a kill of all nodes, 8,000 fences kept the meta and flush nodes busy for most of a minute.
 
 **Costs.** With 8,000 replicas on a node, a pause or partition is detected after 1.6 s instead of 400 ms; a kill still at once. The first write to an idle group of a resigned node waits for an election.
 A node with thousands of subscriptions follows a new leader up to 100 ms later.
+
+## Batched fences and paced returns
+
+**Most of the 20 to 60 s above was the shared machine.** With three cores of their own, the same 15 nodes served 10 to 12 s after a kill of all. On shared cores, a trace showed rounds of a log worker that took 15 to 24 ms of CPU time and 100 to 200 ms
+of wall time, and an insert needs four rounds. The profile of a restart is flat: a log node's largest part is the ticks, with 17%.
+
+| Change | Gain by itself |
+|---|---|
+| Waiting fences share a transaction, as nested transactions with their own conditions. This replaces the flush node's permits | 8,000 fences against one meta node in the same process took 1.59, 1.48 and 1.61 s of CPU time, instead of 5.34, 5.84 and 6.28 s (alternating) |
+| A flush node takes 16 shards in a round for every 512 of the cluster | The rebalancing after a zone's return ended after 12 to 18 s in two runs on shared cores. Before, it was still running when each run ended, 26 s after its start |
+| A worker with many groups returns at most four idle ones in each tick | On shared cores, the return of about 2,000 groups at once failed 15 inserts in one of three runs. The paced returns take 15 s and more CPU time on query nodes, which visit every group after each announcement |
+| An election's empty entry no longer ends a group's throttling | Not measured by itself |
+| A move of a query replica or flush owner no longer activates the log groups | Not measured by itself |
+| A new owner reads the time of the first fence only if the log has unsealed rows | Not measured by itself |
+
+The next runs used a fresh 32-vCPU machine: three clusters of each build at the same time, each on three cores, with ten inserts and ten counts a second and no other load. The later build also has [the next change](#catching-up).
+
+| Outage | Measure | Before | After |
+|---|---|---|---|
+| Kill of all nodes | Start of the last failed insert, s | 11.5, 10.0, 12.4 | 9.5, **10.1**, 9.4 |
+| | Of the last failed count, s | 8.4, 9.0, 7.8 | 8.1, 7.5, 7.2 |
+| | CPU time of the first 30 s, s | 65.5, 67.0, 65.1 | 57.1, 56.0, 57.0 |
+| Zone killed for 15 s | Failed inserts during the outage | 0, 1, 7 | 0, **11**, 0 |
+| | Start of the last failed insert after its return, s | 2.0, 7.0, 42.4 | 7.4, 2.2, 5.3 |
+| | Failed inserts after its return | 17, 24, 75 | 40, 18, 14 |
+| | CPU time of the first 66 s, s | 129, 134, 143 | **143**, 134, 140 |
+
+The idle cluster takes about 35 s of CPU time in 30 s, so the restart itself became about 30% cheaper. The target of 10 s is borderline for a kill of all nodes, and met for a zone, but **neither ran at 70% CPU use** from calls.
+On four cores that other programs saturated, three alternating runs showed no clear gain: the last insert failed at 6.3, 11.2 and 11.6 s before and 8.7, 7.5 and 10.5 s after a kill of all, and at 5.8, 40.6 and 45.6 s before and 12.1, 53.5 and 20.8 s after a zone's return.
+Those runs preceded the change of activations.
+
+Idle shards are still fenced, because their owners also compact, erase and collect garbage. Electing the groups with waiting calls first was not built: all 8,000 elections take about 3 s, so it could gain only that.
 
 ## Catching up
 
