@@ -78,3 +78,30 @@ One race pass of `internal/gateway` ended in a failed check of ThreadSanitizer i
 takes when it finds its timer expired. The four simulations of search load expire the most timers at once, so the race pass runs them on one processor. That cause is inferred: the crash was not reproduced.
 
 At 96e40c6, `make test` passed on two cores in 38 minutes, and `.ci/run` took 13 minutes on 18 cores of a busy machine.
+
+## Recall tests under the race detector
+
+With the index's recall tests, `.ci/run` rose from 19 to 36 minutes on 32 cores. Under the race detector `postings` took 128 CPU-minutes, and the Python tests ran for 4 minutes before all others.
+The race detector slows vector arithmetic tenfold or more, and finds nothing in a test that searches from one goroutine.
+
+| Option | Assessment |
+|---|---|
+| **Skip the large corpora of `postings` under the race detector**, in the helper that trains them | The package takes 196 s on three cores that it shared with two others. Its model tests and concurrent tests still run |
+| **Skip four other sequential tests** (`racetest.SkipSequentialTest`) | The misfit cases of `liveindex` were 141 s of its 239 s. The others took 51 s in `checker`, 44 s in `vector`, and up to 100 s in `ivf` |
+| Smaller corpora under the race detector | Each recall limit would need a second value |
+| **Three phases of concurrent stages** | Installations, linters and cross builds; `make test` beside the Python tests and the installation check; the race pass beside the tests without SIMD. Below 16 cores the stages run in series |
+| The race pass beside `./test`, under `nice` | Not tried. The nodes' own background threads have a low priority too, and would starve |
+
+Without SIMD the recall tests take about seven times as long, 82 s for the slowest of the 46 that were timed. They stay, because other processors use those kernels.
+
+## Three tests that depended on the machine
+
+- `etcdserver`'s tests closed an ephemeral port and bound it again later, and another process took it. They now use the allocator of local clusters. No other test binds a released ephemeral port again.
+- `requireBlockedCall` needs ten rounds of probes of all nodes during the call. An overloaded machine never finished them in 1.5 s, however often it repeated the call. The timeout now doubles with each attempt.
+  The call must fail for at least as long as before, and the number of rounds is the same.
+- `TestStability` ran 17 scenarios in parallel, each with one seed for every core. A run has up to 600 MB of live heap, and five times that before a collection. At most 12 now run at once, under a memory limit of 12 GiB.
+
+## A fixture that found a bug
+
+The fixture of feature version 5 combines its stored features in one collection, and its first keyword search failed: the gateway packed the absent query vector, which for `int8` is four bytes of scale.
+No test had combined the two features. `TestEachKindOfReadHasTheSameResultForEveryVectorType` now does.
