@@ -133,6 +133,10 @@ func FuzzDecode(f *testing.F) {
 			require.ErrorIs(t, err, ErrMalformed)
 			return
 		}
-		checkUnpacking(t, decoded)
+		// The input need not be what an encoder writes: an unknown tag reads as a DeleteBinding, for example.
+		writes, unpacked := decoded.decodeWrites(), decoded.Unpack(new([]byte))
+		require.False(t, unpacked.Format().IsPacked)
+		require.Equal(t, writes, unpacked.decodeWrites())
+		checkUnpacking(t, decoded.Format().Build(writes))
 	})
 }
