@@ -52,7 +52,7 @@ Ordering a list costs about 0.35 Âµs, and selecting and scanning its entries 1 Â
 
 On the benchmark machine, over 12 million rows, a filtered search now takes 3.4-4.1 ms while the categories are cached, and the machine then holds 3,000 searches/s. With one search listing terms, it took 6-10 ms for about 5 s after each discard of the cache.
 An extension discards it three times: at the switch, when the moved rows are removed, and at the settling. A sweep discards it after each 30% of the lists.
-**Carrying the codes through a rewrite of a list, as the marks of moved rows are carried, is the next thing to build.**
+**Carrying the codes through a rewrite of a list, as the marks of moved rows are carried, is the next thing to build.** [entry-codes](entry-codes.md) does that.
 
 On 1 million text embeddings without shoots, a search with a category of 50%, 10% or 1% takes 2.0 ms, against 0.94 without. The filter's own steps are about 0.55 ms of the difference, and the rest is further lists.
 

@@ -53,7 +53,7 @@ The first three rows used the previous stopping rule, under which an unfiltered 
 The bitmap alone was the wrong guess: a list mixes many categories, and a union of ten is in nearly all lists. With one byte, the groups that straddle two categories counted for every term, and a 1% search scanned 112,000 entries instead of 62,000.
 Two bytes scan 83,000. Their gain at 1% is small at this size, but listing grows with the collection and the codes do not.
 
-The codes are a cache that searches fill from the term index, so the write path does not know them. A rewritten list is scanned whole until the cache is rebuilt.
+[entry-codes](entry-codes.md) has replaced what follows. The codes are a cache that searches fill from the term index, so the write path does not know them. A rewritten list is scanned whole until the cache is rebuilt.
 They serve only attributes with one value: a row's 40 keywords would overflow them, as they did the signatures.
 
 **Keeping them current failed at first.** Each term had its own watermark, and each search listed the rows beyond the oldest one. Without writes that was free. Under ingest and saturation the updates fell behind, which made every search slower,

@@ -9,7 +9,7 @@ on the generator, the tenth is at a distance of 0.15-0.22, and the nearest older
 ## Design
 
 An entry has the norm of its tail. In units of the codebook's usual limit, that of 20,000 older rows was at most 1.18, and that of 99.9% of the topic's rows above 1.2. A list marks each block with an entry above 1.2 in one word.
-A remote query above 1.2 scans as usual, until its next step would exceed the marked blocks. If it has a hit that is 22% nearer than its own centroid, it then rescores the best 32 rows of the unmarked blocks in its first 24 lists. It scans the marked blocks of all lists, and returns their hits if those are far nearer. Otherwise it starts again as a usual search.
+A remote query above 1.2 scans as usual, until its next step would exceed the marked blocks. If it has a hit that is 22% nearer than its own centroid, it then rescores the best 32 rows of the unmarked blocks in its first 24 lists. It scans the marked blocks of all lists, and returns their hits if those are far nearer. Otherwise it [continues in the other blocks](#keeping-the-hits-of-the-marked-blocks).
 
 Such a search has no extent, so other mirror sets decide by themselves. The attempt is omitted with `max_distance`, and without a projection.
 
@@ -38,3 +38,26 @@ A topic whose tails overlap with those of the older rows gains nothing.
 | Find only ten matches | 1.1% of the searches were below 0.5, against 0.3% before and 0.4% with 64. It now finds 128. A lower limit for the marks did not help |
 | Try at once, if at most a fifth of the entries are marked | Real embeddings have 4-12% of their blocks marked. CLIP text queries all tried in vain, and scanned 59,200 entries instead of 45,100. They now scan 45,100 again |
 | Mark all entries after a list's first drifted one | Rejected on paper: one stray row would mark the rest of its list |
+
+## Keeping the hits of the marked blocks
+
+With a filter, few rows of the topic match, and the tenth is rarely far nearer than the older rows. The attempt then failed, or was never made. The usual search that followed had the topic's rows in its sample,
+whose ranks say nothing, so it scanned nearly all lists for hits that the marked blocks held.
+
+The search now keeps the hits of the marked blocks, and applies the stopping rule to the other blocks alone. It can miss no marked row, so all allowed misses go to the other hits: the threshold falls by that of a
+target with 10 / (other hits + 0.5) times the misses, for a top 10, and the scan continues if it finds more of them. While at most a 32nd of the entries are marked, an attempt needs no near row first.
+
+These are milliseconds of CPU for 100 queries of a topic with 3,000 rows, among [8 million](entry-codes.md#method). Each is a single run. The recall of every cell stayed between 0.986 and 0.999.
+
+| Filter | Before | Keeping the hits | And without a near row first |
+|---|---|---|---|
+| None | 1.9 | 1.7 | 1.1 |
+| 10 categories | 11.4 | 10.3 | 3.1 |
+| One category | 7.4 | 7.2 | 6.3 |
+| Dates of 10% | 5.9 | 2.7 | 1.6 |
+| Dates of 1% | 29.2 | 14.8 | 3.5 |
+| A keyword of 1% | 47.1 | 25.7 | 8.7 |
+| A keyword of 0.1% | 7.9 | 8.7 | 8.4 |
+
+The risk was a topic of which only some rows are marked. In process, topics of 30 to 1,500 rows blended 25% to 100% of the new topic with an old one. No recall fell by more than 0.003, and the scans grew by at most a tenth.
+The `fresh` cells of `bench recall`, and its `text` cells on real embeddings, had at least 0.958.
