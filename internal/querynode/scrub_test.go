@@ -229,5 +229,5 @@ func TestFilteredScanTestsNoCorruptPosition(t *testing.T) {
 	})
 	response, err := runSearch()
 	require.NoError(t, err)
-	require.Equal(t, makeKey(0, 1), string(response.Hits[0].Key))
+	require.Equal(t, makeKey(0, 1), response.Hits[0].Key)
 }

@@ -7,9 +7,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,9 +30,13 @@ func Mutate(name, file, original, replacement string) Mutation {
 	return Mutation{name, file, original, replacement}
 }
 
+// The paths of runtime.Caller name no file under -trimpath.
+var findModuleFile = sync.OnceValues(exec.Command("go", "env", "GOMOD").Output)
+
 func (m Mutation) mutateSource(t *testing.T) (sourcePath, mutated string) {
-	_, thisPath, _, _ := runtime.Caller(0)
-	sourcePath = filepath.Join(filepath.Dir(thisPath), "../../../internal", m.file)
+	moduleFile, err := findModuleFile()
+	require.NoError(t, err)
+	sourcePath = filepath.Join(filepath.Dir(strings.TrimSpace(string(moduleFile))), "internal", m.file)
 	source, err := os.ReadFile(sourcePath)
 	require.NoError(t, err)
 	require.Equal(t, 1, strings.Count(string(source), m.original), "%s must contain %q once; update the mutation", m.file, m.original)
