@@ -53,6 +53,15 @@ so the capacity, measured by 32 callers before and after, drifted. Each row is o
 
 The p99 target of 150 ms was therefore **missed** here. On a simulated clock, the p99 is about 100 ms on unequal nodes.
 
+Later runs of `tools/overload/run BINARY indexed -transports grpc -keys 300000 -duration 60s -callers 32 -loads 2x,2x,2x` missed it too, on four cores that other programs shared. No search failed, and no write was refused.
+
+| Dimension | Capacity | Goodput, % | Median, ms | p99 of successes | p99 of refusals |
+|---|---|---|---|---|---|
+| 16 | 2,005-2,968/s | 119, 99, 112 | 42, 65, 38 | **185**, **257**, **209** | 166, 232, 221 |
+| 128 | 161-273/s | 99, **88**, 104 | 80, 75, 72 | **708**, **703**, **720** | 8, 10, 8 |
+
+In the first row the refusals are as slow, which points to stalls of the gateway's or the generator's core. The second row is probably the gate's own limit: the first overflow takes up to 256 searches, which at that capacity are 2% of a minute's.
+
 The next runs added searches with an interpreted filter that needs a full pass. None of the 300 other searches a second, of which 30% had a range, was refused or failed.
 
 | Costly searches a second | p50, p99 and maximum of the others | The costly ones |

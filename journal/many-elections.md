@@ -79,13 +79,13 @@ A node with thousands of subscriptions follows a new leader up to 100 ms later.
 
 ## Batched fences and paced returns
 
-**Most of the 20 to 60 s above was the shared machine.** With three cores of their own, the same 15 nodes served 10 to 12 s after a kill of all. On shared cores, a trace showed rounds of a log worker that took 15 to 24 ms of CPU time and 100 to 200 ms
+**Most of the 20 to 60 s above was probably the shared machine.** With three cores of their own, the same 15 nodes served 10 to 12 s after a kill of all. On shared cores, a trace showed rounds of a log worker that took 15 to 24 ms of CPU time and 100 to 200 ms
 of wall time, and an insert needs four rounds. The profile of a restart is flat: a log node's largest part is the ticks, with 17%.
 
 | Change | Gain by itself |
 |---|---|
 | Waiting fences share a transaction, as nested transactions with their own conditions. This replaces the flush node's permits | 8,000 fences against one meta node in the same process took 1.59, 1.48 and 1.61 s of CPU time, instead of 5.34, 5.84 and 6.28 s (alternating) |
-| A flush node takes 16 shards in a round for every 512 of the cluster | The rebalancing after a zone's return ended after 12 to 18 s in two runs on shared cores. Before, it was still running when each run ended, 26 s after its start |
+| A flush node takes 16 shards in a round for every 512 of the cluster | The rebalancing after a zone's return ended after 12 to 21 s in three runs on shared cores. Before, it was still running when each run ended, 26 s after its start |
 | A worker with many groups returns at most four idle ones in each tick | On shared cores, the return of about 2,000 groups at once failed 15 inserts in one of three runs. The paced returns take 15 s and more CPU time on query nodes, which visit every group after each announcement |
 | An election's empty entry no longer ends a group's throttling | Not measured by itself |
 | A move of a query replica or flush owner no longer activates the log groups | Not measured by itself |
