@@ -256,6 +256,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [query-node-under-overload](query-node-under-overload.md) | Query and flush node faults on a starved machine | Current |
 | [test-suite-duration](test-suite-duration.md) | A faster suite, and pinned seeds | Current |
 | [audit](audit.md) | The independent audit of the promises | Current |
+| [marketplace-audit](marketplace-audit.md) | The independent audit of filters, keywords, facets and mirrors under faults | Current |
 | [upgrade-check](upgrade-check.md) | The rolling upgrade from a00c133 | Superseded by [feature-version-1-removal](feature-version-1-removal.md) |
 | [upgrade-to-version-3](upgrade-to-version-3.md) | The rolling upgrade from 0daf24f | Current |
 | [code-review](code-review.md) | Six reviews against the invariants | Current |

@@ -1,6 +1,6 @@
 # A facet of 40 values was refused as invalid during a fault
 
-**Found by** `TestMarketplaceUnderFaults`, in one of about 8,000 counts of its long runs. No release has the bug, and no count was wrong.
+**Found by** `TestMarketplaceUnderFaults`, in one of about 7,000 counts of its long runs. No release has the bug, and no count was wrong.
 
 **Symptom.** While one of two query nodes was rebuilt, a count failed with the non-retryable `the most frequent values of "category" cannot be determined from 16776300 bytes of them`.
 
