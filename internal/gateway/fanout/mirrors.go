@@ -63,7 +63,8 @@ func buildMirrorSets(replicas [][]string, getLocality func(nodeName string) loca
 // chooseMirrors returns one node of each of sets that isNeeded, or nil for a set without nodes.
 //
 // A node's inverted lists span all its shards, so a call costs it the same however few of them it selects.
-// A chosen node therefore answers all its remaining sets.
+// A chosen node therefore answers all its remaining sets, and replaces each chosen node whose sets it has too. Otherwise a shard that
+// is moving between two mirror pairs would make a search call both members of one of them (journal/full-size-run.md).
 func chooseMirrors(sets []*mirrorSet, isNeeded func(*mirrorSet) bool, avoided []string, loads *nodeLoads, now time.Time) []*mirrorNode {
 	chosen := make([]*mirrorNode, len(sets))
 	isRemaining := func(setIndex int) bool { return chosen[setIndex] == nil && isNeeded(sets[setIndex]) }
@@ -96,12 +97,19 @@ func chooseMirrors(sets []*mirrorSet, isNeeded func(*mirrorSet) bool, avoided []
 		}
 		chosen[setIndex] = best
 		for _, otherIndex := range best.setIndexes {
-			if isRemaining(otherIndex) && !math.IsInf(bestCost, 1) {
+			if !math.IsInf(bestCost, 1) && (isRemaining(otherIndex) || best.canReplace(chosen[otherIndex], chosen)) {
 				chosen[otherIndex] = best
 			}
 		}
 	}
 	return chosen
+}
+
+// canReplace reports whether n belongs to every set for which other is chosen. other may be nil.
+func (n *mirrorNode) canReplace(other *mirrorNode, chosen []*mirrorNode) bool {
+	return other != nil && other != n && !slices.ContainsFunc(other.setIndexes, func(setIndex int) bool {
+		return chosen[setIndex] == other && !slices.Contains(n.setIndexes, setIndex)
+	})
 }
 
 // listLateNodes returns the nodes whose delay is so much longer than a mirror's that the mirror can answer a read within the

@@ -47,6 +47,18 @@ func TestChooseMirrorsScansFewShards(t *testing.T) {
 	}
 }
 
+func TestShardBetweenTwoMirrorPairsAddsNoCall(t *testing.T) {
+	sets, loads := buildMirrorSets([][]string{{"a", "b"}, {"a", "b"}, {"c", "d"}, {"c", "d"}, {"a", "c"}}, getRemoteLocality), &nodeLoads{}
+	// By their own pairs' shards, b and d would be chosen, and neither holds the last shard.
+	loads.getLoad("a").callCount.Store(64)
+	loads.getLoad("c").callCount.Store(16)
+	var names []string
+	for _, node := range chooseMirrors(sets, isAlwaysNeeded, nil, loads, time.Time{}) {
+		names = append(names, node.name)
+	}
+	require.Equal(t, []string{"b", "c", "c"}, names)
+}
+
 func TestChosenMirrorHoldsShardAndIsNotSuspected(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		nodeNames := rapid.SliceOfNDistinct(rapid.SampledFrom([]string{"a", "b", "c", "d", "e"}), 0, 3, rapid.ID)
