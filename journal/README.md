@@ -235,7 +235,8 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [scale-out](scale-out.md) | Scale-out, and 2 billion rows | Current |
 | [separate-machine-faults](separate-machine-faults.md) | Power loss and partitions on VMs | Current |
 | [slow-machine-runs](slow-machine-runs.md) | The whole load with one slow machine | Current |
-| [full-size-plan](full-size-plan.md) | The questions for a run with 2 billion rows, and what its rehearsal found | Open |
+| [full-size-plan](full-size-plan.md) | The questions for a run with 2 billion rows, its rehearsals, and why it had 64 dimensions | Open |
+| [full-size-run](full-size-run.md) | Two billion indexed rows under the whole load, and where the time goes | Current |
 | [node-slice](node-slice.md) | The cost of a call on one query node under the codebook of 2 billion rows | Open |
 | [fifth-scale-runs](fifth-scale-runs.md) | The index at 360 million rows | Current |
 | [index-peers](index-peers.md) | The index against Faiss and ScaNN | Current |

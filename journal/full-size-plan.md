@@ -139,7 +139,7 @@ In the second run, one gateway refused 9% of its searches and the other none. Th
 ## Decision
 
 The condition for 2 billion rows of 768 dimensions is a rehearsal that serves the load, and none did. Two replicas would take 172 query machines of 6 cores, and about 830 core-hours (calculated).
-869 were left, so their rehearsal and any delay would have exceeded the budget. The fallback ran instead. It was to be aborted if the load was below 1.2 million rows/s after five minutes.
+869 were left, so their rehearsal and any delay would have exceeded the budget. [The fallback](full-size-run.md) ran instead. It was to be aborted if the load was below 1.2 million rows/s after five minutes.
 
 ## 200 million rows of 768 dimensions
 
