@@ -44,7 +44,7 @@ IS_LARGE_MACHINE = $(shell [ $(CORE_COUNT) -ge 16 ] && echo true)
 test:
 	nice $(GO) test $(TEST_FLAGS) -timeout 60m ./test/simulation/... & jobs=$$!; \
 	$(GO) test $(TEST_FLAGS) -timeout 60m $(if $(IS_LARGE_MACHINE),-p $$(($(CORE_COUNT) / 4)) $(UNIT_PACKAGES) & jobs="$$jobs $$!";,$(UNIT_PACKAGES) &&) \
-	$(GO) test $(TEST_FLAGS) -timeout 90m -p $(if $(IS_LARGE_MACHINE),2,1) ./test ./test/audit; \
+	$(GO) test $(TEST_FLAGS) -timeout 4h -p $(if $(IS_LARGE_MACHINE),2,1) ./test ./test/audit; \
 	status=$$?; for job in $$jobs; do wait $$job || status=1; done; exit $$status
 
 # Timers of testing/synctest that expire on several processors at once can crash the race detector (go.dev/issue/78156).

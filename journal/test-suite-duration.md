@@ -105,3 +105,10 @@ Without SIMD the recall tests take about seven times as long, 82 s for the slowe
 
 The fixture of feature version 5 combines its stored features in one collection, and its first keyword search failed: the gateway packed the absent query vector, which for `int8` is four bytes of scale.
 No test had combined the two features. `TestEachKindOfReadHasTheSameResultForEveryVectorType` now does.
+
+## A fresh clone on two cores
+
+At 2f0f532e, with only Go, make and the shell's utilities on two cores of a busy machine, the unit tests and simulations passed in 15 minutes. `./test` then reached its timeout of 90 minutes,
+with 502 tests passed, 12 skipped and 16 unfinished. One failed because the package script needs perl, and is now skipped without it. The timeout is now four hours. That run was not repeated.
+
+Twenty seeds of `TestStability` passed in 20 minutes on three shared cores, with a peak of 9.4 GB.
