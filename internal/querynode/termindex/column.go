@@ -45,6 +45,8 @@ type column struct {
 	frozenCount int
 	// previousSize is that of the last frozen memtable.
 	previousSize tableSize
+	// spareTable is nil, or the empty table of the next memtable. The collection's memory includes it.
+	spareTable *termTable
 	// generations is indexed by shard. version counts the changes of layout.
 	generations []uint64
 	version     uint64
@@ -103,11 +105,44 @@ func (c *column) addRowLocked(shardIndex uint32, position uint64, row rowTerms) 
 
 func (c *column) getActiveMemtableLocked() *memtable {
 	if len(c.memtables) == c.frozenCount {
-		active := &memtable{termTable: newTermTable(c.key, true), spans: make([]span, len(c.generations)), creationTime: time.Now()}
-		active.reserveLike(&c.previousSize)
-		c.memtables = append(c.memtables, active)
+		table := c.takeSpareTableLocked()
+		if table == nil {
+			table = newTermTable(c.key, true)
+			table.reserveLike(&c.previousSize)
+		}
+		c.memtables = append(c.memtables, &memtable{termTable: table, spans: make([]span, len(c.generations)), creationTime: time.Now()})
 	}
 	return c.memtables[c.frozenCount]
+}
+
+// prepareSpareTable takes the page faults of the next memtable without the mutex. For keywords they cost 10-30 ms, which would
+// delay the lookup that adds the first rows, and all others of the column (journal/entry-codes.md).
+func (c *column) prepareSpareTable() {
+	node := c.collection.node
+	c.lock()
+	size, hasSpare := c.previousSize, c.spareTable != nil
+	c.unlock()
+	if hasSpare || size.rowCount == 0 || node.memoryByteCount.Load()+size.getByteCount() > node.MemoryLimit/4 {
+		return
+	}
+	table := newTermTable(c.key, true)
+	table.reserveLike(&size)
+	// Unlike slices.Grow, make does not write to new pages.
+	clear(table.slots)
+	c.lock()
+	defer c.unlock()
+	if !c.isClosed {
+		c.spareTable = table
+		c.collection.addMemoryBytes(table.getAllocatedByteCount())
+	}
+}
+
+// takeSpareTableLocked returns nil if there is no spareTable.
+func (c *column) takeSpareTableLocked() (table *termTable) {
+	if table, c.spareTable = c.spareTable, nil; table != nil {
+		c.collection.addMemoryBytes(-table.getAllocatedByteCount())
+	}
+	return table
 }
 
 // accountMemtableLocked freezes the active memtable if it is full. The application of records never waits for a flush, so beyond
@@ -135,7 +170,7 @@ func (c *column) accountMemtableLocked(active *memtable) {
 	}
 }
 
-// freezeOldMemtable freezes the active memtable if it was created before cutoff.
+// freezeOldMemtable freezes the active memtable if it was created before cutoff. A column without a newer one frees its spareTable.
 func (c *column) freezeOldMemtable(cutoff time.Time) {
 	c.lock()
 	defer c.unlock()
@@ -143,6 +178,9 @@ func (c *column) freezeOldMemtable(cutoff time.Time) {
 		c.previousSize = tableSize{}
 		c.frozenCount++
 		c.flushes.request()
+	}
+	if len(c.memtables) == c.frozenCount {
+		c.takeSpareTableLocked()
 	}
 }
 
@@ -185,6 +223,7 @@ func (c *column) flushMemtables() {
 			c.builds.request()
 		}
 		c.unlock()
+		c.prepareSpareTable()
 	}
 }
 
@@ -295,5 +334,6 @@ func (c *column) close() {
 	for c.isClosed = true; len(c.memtables) > 0; {
 		c.removeMemtableLocked(c.memtables[0])
 	}
+	c.takeSpareTableLocked()
 	c.setSegmentsLocked(nil)
 }

@@ -25,3 +25,32 @@ func TestDeferredRowsOutlastASlowHolderAndNeedNoLookup(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isComplete)
 }
+
+func TestNextMemtableIsAllocatedAheadWhileRowsArriveAndMemorySuffices(t *testing.T) {
+	f := newFixture(t, 1, useSmallFiles)
+	f.requireIndexed(colorFilter)
+	target := f.getColumn("color", termquery.KindValues)
+	fillMemtable := func() (spare, active *termTable) {
+		f.writeColors(0, f.node.memtableRowCount+1, "red")
+		f.waitUntilIdle()
+		target.lock()
+		defer target.unlock()
+		return target.spareTable, target.memtables[0].termTable
+	}
+	spare, _ := fillMemtable()
+	require.NotNil(t, spare)
+	nextSpare, active := fillMemtable()
+	require.Same(t, spare, active)
+	require.NotNil(t, nextSpare)
+	require.Equal(t, active.getAllocatedByteCount()+nextSpare.getAllocatedByteCount(), f.node.memoryByteCount.Load())
+	f.requireIndexed(colorFilter)
+
+	f.collection.maintainColumns(time.Now().Add(2 * maxMemtableAge))
+	f.waitUntilIdle()
+	require.Zero(t, f.node.memoryByteCount.Load(), "an idle column keeps no spare table")
+
+	f.collection.addMemoryBytes(f.node.MemoryLimit / 4)
+	defer f.collection.addMemoryBytes(-f.node.MemoryLimit / 4)
+	spare, _ = fillMemtable()
+	require.Nil(t, spare)
+}
