@@ -186,7 +186,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, Logger: shared.logger, Metrics: factory,
 		NodeName: name, Faults: shared.faults, AcquireSearchCore: n.acquireBuildCore,
 		HasReadBacklog: func() bool { return n.pendingReadCount.Load() > 2*int64(processors.GetComputeWorkerCount()) },
-		GetMemoryLimit: shared.memory.getListLimit, TrainingRowCount: config.IndexTrainingRowCount,
+		GetMemoryLimit: shared.memory.getListLimit, IdleSearcherLimit: shared.memory.idleSearcherLimit, TrainingRowCount: config.IndexTrainingRowCount,
 	})
 	n.termIndexes = termindex.NewNode(termindex.Config{
 		Logger: shared.logger, Metrics: factory, Faults: shared.faults, MemoryLimit: shared.memory.termLimit, MapFile: shared.cache.MapFile,

@@ -43,27 +43,54 @@ func TestSmallUsesNeverReceiveLargeBuffers(t *testing.T) {
 	}
 }
 
+func getLargeSize(buffer *int64) int64 { return *buffer }
+
+func TestPoolsKeepLargeBuffersWithinTheirCommonBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := &Budget{MaxByteCount: 100}
+		newPool := func() *ExpiringPool[int64] {
+			return &ExpiringPool[int64]{New: func() *int64 { return nil }, GetLargeSize: getLargeSize, Budget: budget}
+		}
+		abandoned, pool := newPool(), newPool()
+		listKeptSizes := func(sizes ...int64) (keptSizes []int64) {
+			for _, size := range sizes {
+				pool.Put(&size)
+			}
+			for buffer := pool.Get(); buffer != nil; buffer = pool.Get() {
+				keptSizes = append(keptSizes, *buffer)
+			}
+			return keptSizes
+		}
+		abandoned.Put(new(int64(60)))
+		for range 2 {
+			require.ElementsMatch(t, []int64{30, 10, 0}, listKeptSizes(30, 20, 10, 1, 0))
+		}
+		time.Sleep(3 * expiryInterval)
+		require.ElementsMatch(t, []int64{100}, listKeptSizes(101, 100, 1))
+	})
+}
+
 func TestOnlyUnusedLargeAndSurplusBuffersExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		createdCount := 0
-		pool := ExpiringPool[bool]{New: func() *bool { createdCount++; return new(bool) }, IsLarge: func(isLarge *bool) bool { return *isLarge }}
-		useBuffers := func(count int, isLarge bool) {
+		pool := ExpiringPool[int64]{New: func() *int64 { createdCount++; return new(int64) }, GetLargeSize: getLargeSize, Budget: &Budget{MaxByteCount: 50}}
+		useBuffers := func(count int, largeSize int64) {
 			for range count {
 				buffer := pool.Get()
-				*buffer = isLarge
+				*buffer = largeSize
 				defer pool.Put(buffer)
 			}
 		}
 		for range 10 {
-			useBuffers(50, true)
+			useBuffers(50, 1)
 			time.Sleep(expiryInterval * 9 / 10)
 		}
 		require.Equal(t, 50, createdCount)
 		time.Sleep(3 * expiryInterval)
-		useBuffers(50, false)
+		useBuffers(50, 0)
 		require.Equal(t, 100, createdCount)
 		time.Sleep(3 * expiryInterval)
-		useBuffers(maxIdleBufferCount+1, false)
+		useBuffers(maxIdleBufferCount+1, 0)
 		require.Equal(t, 101, createdCount)
 	})
 }

@@ -40,7 +40,7 @@ type slotRow struct {
 func (g *codebookLists) newLayerSet(loaded loadedCodebook, lists *postings.Lists) *layerSet {
 	l := &layerSet{codebookLists: g, extensionIDs: loaded.extensionIDs, codebook: loaded.codebook, lists: lists}
 	l.encoders.New = func() any { return newRowEncoder(l.codebook) }
-	l.searchers.IsLarge = (*searcher).isLarge
+	l.searchers.GetLargeSize, l.searchers.Budget = (*searcher).getLargeSize, &g.collection.idleSearchers
 	l.searchers.New = func() *searcher {
 		s := &searcher{slots: make([]postings.Slot, g.collection.schema.GetShardCount())}
 		s.Searcher = lists.NewSearcher(func(query []float32, vectors [][]byte, distances []float32) {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
@@ -34,6 +35,8 @@ type Config struct {
 	Metrics     promauto.Factory
 	// GetMemoryLimit returns the bytes that all lists and codebooks may take at present.
 	GetMemoryLimit func() int64
+	// IdleSearcherLimit bounds the bytes of the searchers above maxIdleSearcherSize that are kept for later searches.
+	IdleSearcherLimit int64
 	// TrainingRowCount is the size of a collection at which its index is first trained.
 	TrainingRowCount int64
 	// HasReadBacklog reports whether reads wait for cores.
@@ -52,6 +55,8 @@ type Node struct {
 	fileSlots *semaphore.Weighted
 	// highPriorityExtensionMutex is held with the cores of acquireExtensionWorkers.
 	highPriorityExtensionMutex sync.Mutex
+	// idleSearchers is shared by the pools of all layerSets.
+	idleSearchers bufferpool.Budget
 	// listSets is a set of *codebookLists.
 	listSets  sync.Map
 	readahead readaheadPolicy
@@ -72,6 +77,7 @@ func (n *Node) shouldReadFiles() bool {
 func NewNode(config Config) *Node {
 	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getHighPriorityWorkers().Count))}
 	n.extensionSlot, n.fileSlots = semaphore.NewWeighted(1), semaphore.NewWeighted(maxFileSlotCount*int64(max(minFileReaderCount, processors.GetComputeWorkerCount())))
+	n.idleSearchers.MaxByteCount = config.IdleSearcherLimit
 	n.metrics = newMetrics(n)
 	return n
 }

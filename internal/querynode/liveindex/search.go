@@ -71,7 +71,12 @@ func (s *searcher) guardReads(views postings.Views, search func() error) error {
 	})
 }
 
-func (s *searcher) isLarge() bool { return s.GetByteCount() > maxIdleSearcherSize }
+func (s *searcher) getLargeSize() int64 {
+	if byteCount := s.GetByteCount(); byteCount > maxIdleSearcherSize {
+		return int64(byteCount)
+	}
+	return 0
+}
 
 // returnSearcher keeps buffers for the next search.
 func (l *layerSet) returnSearcher(buffers *searcher) {
