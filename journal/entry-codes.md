@@ -65,10 +65,36 @@ Without writes the cache had been warm, so a category gains nothing. These are m
 | Attempt | Result |
 |---|---|
 | Codes for every filter of up to 75% | An independent 50% range took 1.0-1.25 ms instead of 0.8-0.9. Above 7%, codes are now used only for a minute after a search was far from its matches |
-| Allocating the next memtable outside the column's mutex | Some keyword searches take 20-50 ms without scanning, but an allocation takes 3 ms, and they remained. Not kept. The cause is open; a backlog of deferred rows is likely |
+| Allocating the next memtable outside the column's mutex | Some keyword searches take 20-50 ms without scanning, but an allocation takes 3 ms, and they remained. Not kept. The cause was [the first use of its pages](#slow-searches-for-a-rare-keyword) |
 | A faster merge of term files | Not built. The upkeep of 15 µs a row is 4 for the memtable, 3 for the flush, 3 for merges and 3 for extracting and deferring, so no one step promised a tenth of it |
+
+## Slow searches for a rare keyword
+
+The guess had been a backlog of deferred rows. A temporary test applied 40,000 rows/s with 40 keywords to one column of 256 shards, and looked up a rare keyword every 3 ms, on six cores of a shared VM with a load average of about 100.
+The slow lookups mostly added less than 100 KB of deferred rows, but took 2,000-6,000 page faults, and most of their time was the kernel's. They were the first to use a new memtable, whose hash table a few rows touch all over.
+
+The flush now allocates the next memtable and writes to its hash table, without the mutex. That costs a column under writes one more memtable, which is counted, and is omitted once a quarter of the term memory is in use.
+The builds alternated. Each run had about 3,600 lookups in the 15 s after its first two.
+
+| | Before | After |
+|---|---|---|
+| Highest CPU time of a lookup, ms | 16; 17; 40 | 1.5; 3.3; 5.9 |
+| Lookups above 3 ms of CPU time | 6; 6; 12 | 0; 1; 1 |
+| Longest lookup, with its waits, ms | 33; 32; 51 | 16; 7; 9 |
+| p99, with the waits, ms | 1.7; 2.9; 3.6 | 1.5; 1.5; 1.4 |
+| Highest CPU time in the first 2 s, ms | 29; 26; 28 | 12; 18; 14 |
+| CPU time of the process, s | 11.2; 12.1; 13.2 | 12.3; 12.3; 12.1 |
+
+The first two memtables after an idle period still have no spare. The change was not measured in `marketplace` itself.
+A backlog did arise in one run of the earlier build, with 80,000 rows/s beside 12 spinning goroutines: lookups added 3-4 MB, and took up to 220 ms of CPU time. That remains possible on a node without idle cores.
 
 ## The 10 GB of one query node
 
 An overload of 1,500 searches/s in a new topic took the node from 1.7 to 3.6 GB of anonymous memory, and to 3.7 GB with the codes. About half of the live heap was the estimates and refined rows of far searches, and the collector's headroom more than doubles that.
-That is the likely cause of the [10.2 GB](marketplace-time.md) on 32 cores, which run more such searches at once. It was not reproduced at that size. Such searches are now rarer, but **their buffers still have no common limit**.
+That is the likely cause of the [10.2 GB](marketplace-time.md) on 32 cores, which run more such searches at once. It was not reproduced at that size. Such searches are now rarer.
+
+Idle searchers had no limit in bytes. Each choice of extensions has its own pool, and a cheap search that reuses a large searcher keeps it from expiring.
+Those above 6 MiB now share a sixteenth of the node's memory limit, and at most 1 GiB; a further one is left to the collector. Only a unit test checks that. Its effect on a node's memory and CPU time was not measured.
+
+**The buffers of running searches still have no common limit.** The scheduler bounds only their number, to about the cores plus 64 for each collection and kind of read.
+They count towards the collector's limit, but no budget reserves them (`TestRunningSearchesStayWithinTheMemoryLimit`). A bound needs a search to wait or be refused while it grows, which was not built.
