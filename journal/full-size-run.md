@@ -34,7 +34,7 @@ Before the load, the count was exactly 2 billion. Before and after it, 100,000 s
 
 ### A destroyed query machine
 
-It was drawn at random, and had 9 shards. **Its loss cost no search**, and no row took over 0.6 s to become findable, although this machine had been its pair's slower member.
+It was drawn at random, and had 9 shards. **Its loss cost no search**, and no row took over 0.6 s to become findable. It had been its pair's slower member, so its mirror already had most of the calls.
 Its first shard had a second replica again after 131 s, and the last after **181 s**. But the repair forms the mirror groups again, which was still in progress after 330 s.
 From 145 s on, the cluster refused about a fifth of the searches, and rows took up to 4.7 s.
 
@@ -48,7 +48,7 @@ Times are seconds from the start of the phase. The training overlapped the load,
 | Training | 1 flush | | | 164 | Not counted | 51 s of it read the sample |
 | Index files | 14 flush | 810 | 1,223 | 1,232 | 150 | 6.2 µs for each row, from a profile, on all 84 cores |
 | Cold start | 64 query | 289 | 321 | 356 | 90 | 970 GB from 56 one-core servers, which used 0.42 cores for 82 MB/s |
-| **From the first row until every query node serves** | | | | **1,337** | **570** | The load, and then the cold start. The rest could overlap them |
+| **From the first row until every query node serves** | | | | **1,337** | **570** | The load, and then the cold start, if the rest overlapped them. The query nodes were started at 981 s, when most index files existed |
 
 | Request | Typical | Slowest 1% | Limit | How the limit was counted |
 |---|---|---|---|---|
