@@ -29,15 +29,6 @@ func TestSearchOfANewTopicScansOnlyItsBlocks(t *testing.T) {
 			c.requireRecall(t, w, defaultTarget, nodeCount, fmt.Sprint("new topic, ", metric))
 		}
 
-		// A query far from all rows has a long tail too, and must not pay for an attempt.
-		remote := postings.Query{Vector: make([]float32, dimension), TopK: 10, TargetRecall: defaultTarget, MaxCandidateCount: trainedRowCount}
-		addNoise(remote.Vector, 1, 0, 1/math.Sqrt(dimension))
-		if metric == vector.Cosine {
-			result, err := c.searcher.Search(t.Context(), c.slots, &remote)
-			require.NoError(t, err)
-			require.Equal(t, c.searcher.GetExtent().ProbeCount, result.ProbeCount)
-		}
-
 		// The keys of the topic are key-60000 to key-60399.
 		for _, expression := range []string{"attributes.random < 0.5", `!key.matches("^key-60...$")`, `key.matches("^key-(6000|1...).$")`} {
 			c.requireRecall(t, c.newWorkload(t, queryCount/2, 20, expression), defaultTarget, 1, expression)
@@ -64,6 +55,20 @@ func TestSearchOfANewTopicScansOnlyItsBlocks(t *testing.T) {
 			require.Len(t, deeper.Hits, topK)
 			require.Greater(t, deeper.ProbeCount, first.ProbeCount)
 		}
+	}
+}
+
+// A query far from all rows has a long tail too. With over a 32nd of the entries in marked blocks, an attempt is not cheap.
+func TestRemoteQueryMakesNoCostlyAttemptOnTheDriftedBlocks(t *testing.T) {
+	t.Parallel()
+	const dimension, trainedRowCount = 768, 30_000
+	c := newDriftedCorpus(t, dimension, trainedRowCount, 1000)
+	for index := range uint64(10) {
+		remote := postings.Query{Vector: make([]float32, dimension), TopK: 10, TargetRecall: defaultTarget, MaxCandidateCount: trainedRowCount}
+		addNoise(remote.Vector, 1, index, 1/math.Sqrt(dimension))
+		result, err := c.searcher.Search(t.Context(), c.slots, &remote)
+		require.NoError(t, err)
+		require.Equal(t, c.searcher.GetExtent().ProbeCount, result.ProbeCount, "query %d", index)
 	}
 }
 
