@@ -69,6 +69,22 @@ The target is met on generated rows, narrowly, and **missed** on texts, where a 
 veclog's curve is flat: from recall 0.96 to 0.89 it gains under 25%, so most of a search's cost is fixed. In C its gateways used a third to a half as much CPU as its query nodes, and most searches cross a second tunnel.
 Preferring the query node on the gateway's machine is the next thing to try; it was not tried, nor was veclog profiled here. A larger `m` might help Qdrant on generated rows, where its recall flattens near 0.95.
 
+### Idle searches with the redesigned engine
+
+veclog dd04a328 and one Qdrant node shared four pinned Zen 5 vCPUs of a machine with other load, and the generator had four others. veclog ran `dev --query-nodes 1`, so nine processes. Both held the 300,000 text embeddings
+in float32, and Qdrant had the settings of group C. The trials alternated, with 64 callers for 8 s each.
+
+| System | Recall | Searches/s | Server CPU, ms a search |
+|---|---|---|---|
+| Qdrant 1.18.3, binary, `hnsw_ef` 56, oversampling 4 | 0.954 | 7,189; 11,072; 7,286 | 0.50; 0.33; 0.47 |
+| veclog, `target_recall` 0.92 | 0.950 | 6,700; 7,586; 7,515 | 0.58; 0.50; 0.51 |
+| veclog, the default of 0.95 | 0.968 | 5,624; 4,616; 5,807 | 0.70; 0.83; 0.67 |
+
+**At about equal recall the ratio is 0.69 to 1.03, so the target of 2 is still missed.** The cause of Qdrant's fast second trial is unknown. Filters and writes were not compared again.
+
+In a profile of 2f0f532e, the gateway took 30% of veclog's time, and 19% of the query node's was waiting for the entries' memory. No other function had over 5% of the query node's.
+Twice Qdrant's rate allows 0.25 ms a search, of which the gateway alone takes about 0.15.
+
 ### Load and memory
 
 One run each: seconds to the last acknowledgement, and to a complete index.
