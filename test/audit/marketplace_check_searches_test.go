@@ -100,7 +100,7 @@ func (m *marketplaceChecker) checkVectorSearch(read checkedCall, photos []*photo
 	if len(m.findNearest(read, photos, read.query.TopK)) < min(len(photos), read.query.TopK) {
 		m.report(RulePage, read, "more than %d hits have the same shoot", read.query.GroupSize)
 	}
-	if read.sourcePhoto != nil && read.previousPage == nil && read.query.GroupBy == "" {
+	if read.sourcePhoto != nil && read.previousPage == nil && (read.query.GroupBy == "" || read.queryKind == ownVectorKind) {
 		m.checkSourcePhoto(read, photos)
 	}
 	// Every search in which the manual allows no omission is ranked. Exact scans of many rows are sampled, unless the search has asked for one.

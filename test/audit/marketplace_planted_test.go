@@ -42,9 +42,11 @@ var plantedViolations = []plantedViolation{
 	{"exact search without its nearest row", RuleContent, Search, 2, func(c *marketplaceCall) bool {
 		return c.query.Exact && c.query.GroupBy == "" && c.rows[1].distance-c.rows[0].distance > 1e-4
 	}, removeBestHit},
-	{"own vector not found", RuleFindable, Search, 2, func(c *marketplaceCall) bool { return c.queryKind == ownVectorKind && c.rows[0].distance == 0 }, removeBestHit},
+	{"own vector not found", RuleFindable, Search, 2, func(c *marketplaceCall) bool {
+		return c.queryKind == ownVectorKind && isFirstPage(c) && c.rows[0].distance == 0
+	}, removeBestHit},
 	{"repeated page", RulePage, Search, 1, isFirstPage, func(c *marketplaceCall) { c.previousPage = new(*c) }},
-	{"tie with a higher key", RuleContent, TextSearch, 2, func(c *marketplaceCall) bool { return c.rows[0].score == c.rows[1].score }, removeBestHit},
+	{"tie with a higher key", RuleContent, TextSearch, 2, func(c *marketplaceCall) bool { return len(c.words) == 1 && c.rows[0].score == c.rows[1].score }, removeBestHit},
 	{"missing keyword match", RuleContent, TextSearch, 1, nil, removeFirstRow},
 	{"score of other statistics", RuleContent, TextSearch, 1, nil, func(c *marketplaceCall) { c.rows[0].score *= 2 }},
 	{"fused score of no rank", RuleRanking, hybridSearch, 1, nil, func(c *marketplaceCall) { c.rows[0].score += 1.0 / 30 }},
