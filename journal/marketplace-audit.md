@@ -83,6 +83,7 @@ These lost the most lines since 362a797c.
 | `filter_benchmark_test.go` | A benchmark |
 | `TestFollowerOnAFullDiskContinuesAfterALargeSnapshot`, now of whole nodes | Both cases fail without the fix. It fills the disk once instead of ten times. Its companion first passed without the fix, and fails since its author changed it |
 | `requireBlockedCall` doubles its timeout | As strict: the same ten probe rounds, and every attempt must still fail |
+| A remote query's assertion moved to `TestRemoteQueryMakesNoCostlyAttemptOnTheDriftedBlocks` | Ten queries instead of one, and it fails if every attempt counts as cheap. It no longer covers a collection with few marked blocks, where such a query now makes the attempt by design |
 
 ## Runs
 
@@ -90,3 +91,19 @@ All used five cores of a shared machine, once each.
 
 While the test was written and the server still changed, ten long marketplace runs of the unmutated server reached their end, with 363,000 calls.
 They had no violation apart from the checker's mistakes above. One further run ended at the panic. The recall was 0.987 to 0.996.
+
+The check was then repeated after the last changes. `399ee85d` adds two changes of memory use to `7e71ccc7`. No history had a violation.
+
+| Commit | Run | Faults | Calls | Failed retryably | Recall |
+|---|---|---|---|---|---|
+| `7e71ccc7` | Marketplace, seed 21 | 35 | 35,855 | 0 | 0.986 |
+| `7e71ccc7` | Seed 22. **The test failed**, see below | 43 | 28,182 | 48 | 0.993 |
+| `7e71ccc7` | Seed 23, saturated | 30 | 83,419 | 37,708 | 0.996 |
+| `399ee85d` | Seed 22, on the same cores as the next run | 36 | 27,668 | 33 | 0.996 |
+| `399ee85d` | 256 idle collections, seed 3 | 15 | 7,726 | 891 | |
+| `399ee85d` | Marketplace, seed 24, on the same cores as the next runs | 22 | 19,394 | 56 | 0.989 |
+| `399ee85d` | The four runs of `TestGuaranteesUnderFaults`, seed 111, 25 s each, with Python | 171 | 31,510, and 18,223 of catalogue runs | Not summed | |
+| `399ee85d` | Late attempts, and versions with four alias switches | | 9,671 and 4,624 | Not summed | |
+
+Seed 22 planted a missing row in a search with `group_by`, which the rule for a row's own vector skipped. The rule now covers those searches, and the runs at `399ee85d` had it.
+Under the race detector, the marketplace test passed with 8 s and with 100 s of faults at the short size, before the last changes.
