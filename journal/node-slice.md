@@ -5,7 +5,7 @@
 Two billion rows of 768 dimensions on 12 mirror pairs give a query node 167 million rows. If its mirror fails, it receives all 3,000 calls/s. The targets are 3 ms of CPU time a call on 16 cores,
 with a quarter of the node's files cached, and 64 GiB of memory for serving and retraining. Above 4.3 ms a call, 12 pairs are too few.
 
-**The cost of a call on one of 12 nodes has not been measured end to end**, in seven attempts. Its lists were measured in process, and its memory in a real node. A call to one of 86 nodes fell from 3.70 to 1.56 ms.
+**A call to one of 12 nodes takes 3.70 ms**, in the one run that completed, on Zen 5. A call to one of 86 nodes fell from 3.70 to 1.56 ms, on Zen 3.
 
 ## Method
 
@@ -17,8 +17,8 @@ veclog bench slice --profile-dir profiles
 veclog bench slice --query-nodes 86 --page-cache-share 1 --duration 15s --profile-dir profiles/86
 ```
 
-The first needs about 25 minutes and 41 GB of disk. The second gives the node its share in the [planned full-size run](full-size-plan.md).
-The runs were on otherwise idle VMs with 32 AMD EPYC cores without AVX-512, and 128 GiB. All nodes shared 16 of the cores.
+The first needs 17 to 25 minutes and 42 GB of disk. The second gives the node its share in the [planned full-size run](full-size-plan.md).
+Except for [the last](#one-of-12-nodes), the runs were on otherwise idle VMs with 32 AMD EPYC cores without AVX-512, and 128 GiB. All nodes shared 16 of the cores.
 
 | Bias | Effect |
 |---|---|
@@ -88,7 +88,25 @@ Cells have 2f0f532e, and then ccf6acf9, each with its own first calibration. The
 
 **The last row shows no gain beside the noise of the machine.** It rescores 32 rows, and a filter that passes 10% takes 1.5 times the lists.
 
-## One of 12 nodes: seven failed attempts
+## One of 12 nodes
+
+dd04a328 ran on 16 vCPUs of a Zen 5 VM with AVX-512, while tests used a few of the other 16. The node had 22 shards, 42,969,712 rows, 268,359 lists and 42.0 GB of files.
+In each measurement of 15 s, all 45,000 calls completed, with no wrong answer. Of 100 calls, 97 returned the node's nearest row. The times are defined as [above](#one-of-86-nodes).
+
+| Calls | ms a call, all cached | A quarter cached | Lists | Entries | Rescored vectors |
+|---|---|---|---|---|---|
+| **All** | **3.18** | **3.70** | 521 | 293,000 | 30 |
+| Planned, unfiltered | 2.51 | 3.95 | 407 | 285,000 | 33 |
+| Planned, 50% pass the filter | 3.01 | 4.39 | 465 | 325,000 | 29 |
+| Planned, 10% | 4.03 | 5.25 | 633 | 442,000 | 22 |
+| Planned, 1% | 3.91 | 5.18 | 1,081 | 157,000 | 15 |
+| Planning | 4.36 | 7.02 | 610 | 299,000 | 34 |
+| p50 and p99 of all, ms | 3.9, 16.7 | 22.8, **363** | | | |
+
+With a quarter cached, a call read 107 kB from the disk. The unfiltered calls then had a median of 166 ms and the filtered ones 9, so a queue had formed. Its cause was not traced.
+The result came after the [decision against the run of 768 dimensions](full-size-plan.md#decision), which the rehearsals had decided by themselves.
+
+### Seven failed attempts before it
 
 | Attempt | Failure | Change |
 |---|---|---|
@@ -99,7 +117,7 @@ Cells have 2f0f532e, and then ccf6acf9, each with its own first calibration. The
 | 5, 6 | The same. Without a codebook, the node keeps 1 kB a row of codes for exact scans, in unlinked files that the benchmark did not count | The codebook now precedes the load |
 | 7, at 61422975, with `--lists 540000` | A timeout of 1,450 s around the command ended it while it planned its first calls | None is needed. Training took 7 minutes, and the load 16, at 45,000 rows/s |
 
-**The cost of a call is therefore calculated.** In process, and without the generated vectors, 312,000 entries of one of 12 nodes take 3.5 times as long as 62,000 of one of 86.
+**The cost was then calculated for Zen 3**, where it is still not measured. In process, and without the generated vectors, 312,000 entries of one of 12 nodes take 3.5 times as long as 62,000 of one of 86.
 
 | Step | ms |
 |---|---|
@@ -116,10 +134,11 @@ on other data. It gets them only if a flush node has the memory for a training o
 |---|---|---|---|
 | Attempt 7, before the load | 537,000 | 0 | 1.8 GB |
 | Attempt 7, after the load | 537,000 | 43 million | 7.6 GB |
+| One of 12, after its calls | 268,000 | 43 million | 7.2 GB |
 | One of 86, after its calls | 268,000 | 5.9 million | 2.2 GB |
 
 The first two give 135 bytes a row, which agrees with the [17.5 bytes of key index and 116 of lists](large-nodes.md) of a small node. They precede the calls, and so the codes of filters.
-The second and third give 146 bytes, which includes the larger codebook.
+The second and fourth give 146 bytes, which includes the larger codebook. The last two give 135 again.
 
 | Calculated for 167 million rows with one entry each | Serving | Retraining, with two sets of lists |
 |---|---|---|
@@ -130,7 +149,7 @@ The second and third give 146 bytes, which includes the larger codebook.
 
 | Target | Result |
 |---|---|
-| 3,000 calls/s on 16 cores at 3 ms each, with a quarter of the files cached | **Not measured, and missed by the calculation** |
-| At most 4.3 ms, so that 12 pairs suffice | **Not measured, and probably missed** with the usual codebook, at a calculated 4.1-5.3 ms |
+| 3,000 calls/s on 16 cores at 3 ms each, with a quarter of the files cached | **Missed**, at 3.70 ms and a p99 of 363 ms |
+| At most 4.3 ms, so that 12 pairs suffice | Met on Zen 5 in one run, without writes. Probably missed on Zen 3, at a calculated 4.1-5.3 ms |
 | 167 million rows serve and retrain in 64 GiB | Met by extrapolation from 43 million rows. No retraining ran |
 | 3,000 calls/s on the 7 cores of each of 86 machines | The calls took 4.7 cores, before writes and stolen CPU time. The plan's 1.3 ms a call was **missed**, at 1.56 |

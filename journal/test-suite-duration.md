@@ -92,6 +92,8 @@ The race detector slows vector arithmetic tenfold or more, and finds nothing in 
 | **Three phases of concurrent stages** | Installations, linters and cross builds; `make test` beside the Python tests and the installation check; the race pass beside the tests without SIMD. Below 16 cores the stages run in series |
 | The race pass beside `./test`, under `nice` | Not tried. The nodes' own background threads have a low priority too, and would starve |
 
+With these, `.ci/run` took 16 minutes beside other load, with its linters' and cross builds' results cached.
+
 Without SIMD the recall tests take about seven times as long, 82 s for the slowest of the 46 that were timed. They stay, because other processors use those kernels.
 
 ## Three tests that depended on the machine
@@ -109,6 +111,7 @@ No test had combined the two features. `TestEachKindOfReadHasTheSameResultForEve
 ## A fresh clone on two cores
 
 At 2f0f532e, with only Go, make and the shell's utilities on two cores of a busy machine, the unit tests and simulations passed in 15 minutes. `./test` then reached its timeout of 90 minutes,
-with 502 tests passed, 12 skipped and 16 unfinished. One failed because the package script needs perl, and is now skipped without it. The timeout is now four hours. That run was not repeated.
+with 502 tests passed, 12 skipped and 16 unfinished. One failed because the package script needs perl, and is now skipped without it. The timeout is now four hours.
+The whole run was not repeated. At 399ee85d, those 17 tests passed on two cores in 8 minutes, and `./test/audit`, which the first run had failed to build after its build cache was deleted, in 5.
 
 Twenty seeds of `TestStability` passed in 20 minutes on three shared cores, with a peak of 9.4 GB.
