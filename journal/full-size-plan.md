@@ -1,6 +1,6 @@
 # What only the full size can answer
 
-Two billion rows of 768 dimensions have not run. One machine can show the cost of a call on a node's share of the rows. It cannot answer these questions:
+Two billion rows of 768 dimensions have not run; [two billion of 64](full-size-run.md) have. One machine can show the cost of a call on a node's share of the rows. It cannot answer these questions:
 
 1. **Does the fan-out hold its p99?** With one replica on 86 machines, the slowest of 86 calls sets each search's latency, and no mirror can hedge it.
    The target is a findable p99 of 300 ms at 40,000 rows/s and 3,000 searches/s.
@@ -139,9 +139,46 @@ In the second run, one gateway refused 9% of its searches and the other none. Th
 ## Decision
 
 The condition for 2 billion rows of 768 dimensions is a rehearsal that serves the load, and none did. Two replicas would take 172 query machines of 6 cores, and about 830 core-hours (calculated).
-869 were left, so their rehearsal and any delay would have exceeded the budget. [The fallback](full-size-run.md) ran instead. It was to be aborted if the load was below 1.2 million rows/s after five minutes.
+869 were left, so their rehearsal and any delay would have exceeded the budget. The slice of one of 12 nodes, the other condition, had not been measured by then. [The fallback](full-size-run.md) ran instead. It was to be aborted if the load was below 1.2 million rows/s after five minutes.
 
 ## 200 million rows of 768 dimensions
 
 The sizing guide needs two figures that neither one machine nor the run of 64 dimensions gives: what each role uses at 40,000 rows/s of 768 dimensions beside 3,000 searches/s, and whether mirrors remove the
 third rehearsal's refusals. `plans/medium` has the fewest query machines whose disks hold two replicas of 200 million rows.
+
+It ran once, with generated vectors, and took 132 core-hours. [The reports](full-size-plan.jsonl) are merged over the generators. Gateways and query nodes were built at dd04a328, and the others at f635374e. **The hosts were busy:** they took a fifth of the query machines' CPU time,
+and about 60% of one gateway machine's. The load took 562 s and the cold start 288 s. The count, 100,000 sampled keys and the planted neighbors were right, no run found a wrong answer, and recall was 0.976-0.986.
+
+| Generators, at 40,000 rows/s and 3,000 searches/s in all | Seconds | Searches refused | Findable p50; p99, ms |
+|---|---|---|---|
+| The first filters: two generators | 40 | None | 55-66; 142-200 |
+| And the one on the slow gateway machine | | **62%**, and 6,924 rows, which were retried | 1,097; 6,787 |
+| All three | 300 | **22%** | 80; 2,353 |
+| Of those, the two on the other machines | | None | 57; 211 |
+| Only those two, with the whole load | 180 | **2.0%**, all by one gateway | 76; 714 |
+
+Each generator uses only the gateway on its own machine, so it cannot avoid a slow one as a client would. The last row is a choice of machines, made after seeing the others.
+A command's timeout ended the 300 s run while it read its keys back. The last run read all of its 6.4 million.
+
+**Mirrors did not remove the refusals on these hosts**, of which one took 58% of a query machine's time during the last run. Whether that machine or the gateway caused them was not determined.
+The gateways had the change for [moving shards](full-size-run.md#a-move-between-pairs-overloaded-the-pair-that-it-should-relieve), and shards moved throughout, but there was no run without it to compare.
+
+| In the last run | Machines | Cores of each node | MB/s in, out | Anonymous memory |
+|---|---|---|---|---|
+| Query, with about 18 million rows | 22 | 2.9 | 16, 2 | 3.9 GB |
+| Log | 6 | 0.9 | 19, 32 | 0.6 GB |
+| Gateway | 2 | 2.1 | 18, 80 | 0.2 GB |
+| Flush | 7 | 0.3 | 16, 16 | 0.2 GB |
+
+In the 300 s run a call scanned 343 lists and 92,000 entries, and took 1.95 ms with the node's other work.
+
+## How the sizing guide is calculated
+
+| Item | Calculation |
+|---|---|
+| Query machines | After a failure, one node gets all 3,000 calls/s, and 14 of its 16 cores run searches. At [3.7 ms](node-slice.md), one of 12 needs 11 cores. At the 5.3 ms calculated for Zen 3 it needs 16, and one of 18 about 12 |
+| The same for 200 million rows | One of three pairs scans 11/3 times the 92,000 entries, which is about what one of 12 scans at 2 billion rows |
+| 10 million rows | Two of three machines have the 32 vCPUs of the measured one |
+| Log, gateway and flush machines | The cores above, on two of three machines. A log node's work does not move, since each has every shard. A training of 2 billion rows needs 48 GiB |
+| Query disks | 865 bytes a row, and as much again for merges, repairs and growth |
+| Price | About $690 a month for 16 vCPUs, 64 GiB and a local SSD on demand, which is an estimate, and $1,000 for the object store's requests |
