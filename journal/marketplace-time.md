@@ -2,7 +2,44 @@
 
 This is the main job on **one machine with 10 million rows**, not at the full size of 2 billion rows. The job is 60 s of load: 2.4 million rows, 180,000 searches and 6,000 probes.
 
-**The builds below did not alternate, and ran on different hosts.** Since 443dc651, the first filters are sent before the preload, so the term index is built before the measurement. `--cold-filters` was not run.
+**Only the builds of the first section alternated. The others ran on different hosts.** Since 443dc651, the first filters are sent before the preload, so the term index is built before the measurement. `--cold-filters` was not run.
+
+## At 154285f9, alternating with 362a797c
+
+A fresh 32-vCPU AMD EPYC VM (Zen 3) ran `tools/baselines/run BINARY out marketplace`, with the newer generator for both servers. Each cell has three runs in their order, and no answer was wrong.
+The later changes 50f518cf, ddcd8e51 and c5998c21 were not measured here. **Every run misses the findable target and the limit of 20 cores, and two have failed searches.**
+
+| | 154285f9 | 362a797c | Limit, or remark |
+|---|---|---|---|
+| Searches completed, of 180,000 | **177,300; 176,167**; 180,000 | 5,657; 23,197; 18,632 | The others failed |
+| Searches/s | 2,952; 2,933; 2,999 | 88; 383; 307 | 3,000 were offered |
+| Time for all searches at that rate (calculated) | 61; 61; 60 s | 2,050; 470; 590 s | **14 s** for the CPUs, and **42-67 s** for the disk; see [below](#how-the-limit-was-counted). The offered rate allows no less than 60 s |
+| Rows refused | None | 2,496; 0; 0 | |
+| Recall | 0.983; 0.990; 0.986 | 0.985; 0.992; 0.988 | |
+| **Phases: p50 / p90 / p99 / last, in ms** | | **p99 only** | On one machine, the phases are those of single requests |
+| Send to acknowledgement | 30 / 76 / 181 / 399; 26 / 142 / 267 / 553; 21 / 61 / 322 / 590 | 2,085; 232; 420 | |
+| Commit to applied | 11 / 40 / 97 / 262; 7 / 31 / 552 / 1,265; 5 / 14 / 141 / 973 | 854; 395; 517 | |
+| Send to findable | 53 / 136 / **253** / 432; 40 / 179 / **1,207** / 2,216; 29 / 78 / **345** / 576 | 1,270 probes missed; 2,597; 4,211 | The target for p99 is 100. Each run has 6,000 probes |
+| Completed unfiltered searches, without the last | 14 / 58 / 160; 7 / 28 / 128; 3 / 13 / 47 | 6,124; 1,056; 1,347 | 0%; 1.1%; 0% failed |
+| Completed searches for two keywords, without the last | 21 / 202 / 954; 9 / 65 / 708; 5 / 23 / 236 | 8,913; 9,830; 9,732 | 3%; 3%; 0% failed, as did those with any other filter |
+| **Shares of the 32 cores** | | **82%; 86%; 87% busy** | |
+| Computing | 65%; 65%; 60% | | Query nodes take 14.8; 14.1; 12.8 cores, and the generator 3.4; 3.6; 3.6 |
+| Sending and receiving | 6%; 7%; 6% | | Loopback only |
+| In file system calls | 2%; 1%; 2% | | 394; 421; 450 MB/s written |
+| Idle while waiting for the disk | 4%; 6%; 6% | 2%; 1%; 2% | |
+| Taken by the host | 7%; 2%; 0% | 4%; 0%; 0% | |
+| Idle otherwise | 16%; 19%; 25% | 12%; 12%; 11% | |
+| A query node's peak anonymous memory, GB | 4.4; 4.4; 4.3 | 8.5; 8.7; 8.9 | |
+
+### Why the slowest were slowest at 154285f9
+
+1. **The disk now sets the tail.** A write normally takes it under 1 ms. In the second run it took 7-32 ms during the first 13 s, which had the slowest probe. In the third, the slowest probes came when it took 47 ms.
+   In both, the acknowledgement's p99 alone is about three times the findable target. Three logs, the object store and both query nodes share that disk.
+2. **The first run lost 2.3 cores to its host.** It completed 2,400-2,650 searches/s in its first 5 s, when the new topic arrives, and the disk was fast then.
+3. **Searches take about 7 cores**, which is 54% of the query nodes' profile in a single run at bfb60e76. Applying rows takes 24%, and the term index's upkeep about 13%.
+   That run completed 2,906 searches/s, at a findable p99 of 342 ms. Both of its bad periods were a slow disk followed by 800-900 MB/s of writes, probably [unpaced merges](write-path-cpu.md), with all cores busy.
+
+One run at 7df2122e, whose host took 2.9 cores, completed 2,814 searches/s at a findable p99 of 417 ms. All its failures were in the first 13 s.
 
 ## At 12f7bfde
 

@@ -354,7 +354,7 @@ The rooflines are calculated, from 55 GB/s measured on a Zen 4 VM, and from four
 
 These are in-process top-10 searches of 768 dimensions at recall 0.95, one query at a time on one core of a Zen 5 VM that other jobs kept overloaded. veclog alternated with each peer for
 five passes. A figure is veclog's searches/s over the peer's: the median, then the worst pair of passes. The target of twice the best peer is **missed**.
-[`tools/index_peers`](../tools/index_peers/README.md) has the commands, and [the index's page](../docs/performance.md#against-search-libraries) a plot for other recalls.
+[`tools/index_peers`](../tools/index_peers/README.md) has the commands, and [a later section](#against-search-libraries) a plot for other recalls.
 
 | Peer | 1,000,000 generated rows | 505,000 text embeddings |
 |---|---|---|
@@ -708,3 +708,147 @@ At two and ten times the capacity of thin log links, insert goodput is 95-111% a
 |---|---|---|---|---|
 | Idle searches/s, open loop with a p99 under 50 ms | 1 | 13,200 | 5,200 | 2.5x |
 | Findable p99 at 10,000 rows/s | 1 | 54 ms | Over 10 s; it accepts 3,300 rows/s | |
+
+## Figures that the manual held at 362a797c
+
+These were not measured again on the next release. Those marked † are from the first release: without an index, on tightly clustered vectors, and with the machine's memory warmed.
+
+### `production` on one machine
+
+These are two runs of 60 s over 10 million rows, at b807f19, on VMs with AVX-512 that had already been used. No request was refused or failed.
+
+| Figure | Result | Target |
+|---|---|---|
+| Findable p99 | 109-116 ms | 50 ms: **missed** |
+| Findable maximum | 191-207 ms | 1 s |
+| Search p99 | 17-23 ms | 25 ms |
+| Recall | 0.967 | 0.95 |
+| Memory of a query node for each row | 323 bytes | 190: **missed** |
+
+The load takes 21 cores and 680 MB/s of disk writes. Fresh VMs without AVX-512 last gave a findable p99 of **2.2-2.5 s** and refusals, at 5e1c8f2.
+With a new topic (`--drift-fraction 0.25`) over 2.5 million rows, the search p99 is **30 ms**. Over 100 million rows of 64 dimensions, only **2,683** of 4,000 searches/s complete.
+
+### On separate machines, with a slow one
+
+These runs had 15 machines in three zones and 6 million rows, near 9fdb233. Without a fault, the findable p99 is 81-111 ms, at least twice what the network and disks alone need (target 1.5x: **missed**).
+With one machine delayed, throttled, paused or killed, it is 68-210 ms in the worst 5 s, and the longest call takes 795 ms.
+The exception is a paused query machine whose other replica had half of its cores: the p99 rose to **1,713 ms**, and **687 searches were refused**.
+
+With text embeddings, photo shoots and category filters over 3 million rows, only **2,451-2,865** searches/s completed on such machines, with a findable p99 of **0.8-2.5 s**.
+
+### Writes on one machine †
+
+| At 40,000 rows/s | Acknowledgement p99 | Findable p99 | Targets |
+|---|---|---|---|
+| `veclog bench peak-768` | 15-18 ms | 30-40 ms | 20; 100 ms |
+| The same on a fresh machine | **32-51 ms** | 58-71 ms | 20; 100 ms |
+| `veclog bench peak` | 8.2-8.8 ms | 13-14 ms | 10; 50 ms |
+
+`peak` takes 3.65-3.75 cores, and 1.4-1.6 more on query nodes (target 4 in all: **missed**). Over 120 s, its findable p99 was 17-**73** ms.
+
+Each rate below held for a 12 s trial of `veclog bench ceiling`, which fits in the disk's burst capacity. pgvector 0.8.1, without a vector index, and NATS JetStream 2.15 ran closed-loop on the same VM, with three replicas and fsync.
+
+| Acknowledged rows/s | veclog | pgvector | NATS | Against the peer's best run |
+|---|---|---|---|---|
+| 64 dimensions, 100-row requests | 799-899k | 168-197k | 394-458k | 4.1-4.6x; 1.7-2.0x (target 2x: **missed**) |
+| 768 dimensions | 96-112k | 50-55k | | 1.7-2.0x (**missed** once) |
+| 64 dimensions, single rows | 278-280k | | 104-108k | 2.6x |
+
+```sh
+veclog bench ceiling --trials 1 --duration 12s --rows-per-s 900000
+veclog bench ceiling --trials 1 --duration 12s --rows-per-s 112000 --dimension 768 --searches-per-s 10
+veclog bench ceiling --trials 1 --duration 12s --rows-per-s 280000 --single-row-fraction 1
+```
+
+### Failures
+
+On one machine †, `veclog bench failover` failed no request. These are the longest delays in three runs; the targets are 300 ms for a kill and 1 s for a pause.
+
+| Role | Gateway | Log | Query | Flush | Meta |
+|---|---|---|---|---|---|
+| Kill, ms | 45 | 102 | 137 | 43 | 20 |
+| Pause, ms | 367 | 612 | 144 | 34 | 22 |
+
+On separate machines under `peak-768`, near ea02b90, the target is that nothing is refused and no request takes over 1 s. In the first two rows, the log links have 1 Gbit/s and are three quarters full.
+
+| Fault | Longest write | Refused or failed |
+|---|---|---|
+| A log machine destroyed, two runs | 0.58 and **1.6** s | None; three replicas again after 24 s |
+| A zone cut off for 7 s | 0.77-**1.6** s; **4.2-11.7** s beside slow machines | None; beside slow machines, up to **26,465** rows refused and **1,404** writes failed |
+| A meta, query or gateway machine destroyed | 0.69 s | None |
+| Power lost on all nodes | 9.7 s | Writes resume after 5 s |
+
+`veclog bench stall` † stops the object store for 60 s. One machine absorbs that at 25,000 rows/s, with a findable maximum of 115-613 ms. At 40,000 rows/s its disk cannot catch up, and **1.1 million** rows are refused.
+
+![Memory, backlog and findable latency through the stall at 25,000 rows/s](../docs/images/stall.png)
+
+### Scale
+
+36 separate machines took 207,000 rows/s of 768 dimensions for 15 s, near ea02b90.
+
+### Against search libraries
+
+**Indexed search** ran in process on one core of an overloaded Zen 5 VM, for the top 10 of 768 dimensions at recall 0.95, with [`tools/index_peers`](../tools/index_peers/README.md).
+A figure is veclog's searches/s over the peer's: the median, then the worst of five alternating passes. The target of twice the best peer is **missed**.
+
+| Peer | 1,000,000 generated rows | 110,000 text embeddings |
+|---|---|---|
+| Faiss 1.16 HNSW32 | 2.01, 1.77 | 1.15, 1.06 |
+| Faiss IVF-PQ FastScan with PCA and refinement | 1.62, 1.50 | 2.24, 1.17 |
+| ScaNN 1.4 with PCA and SOAR | 0.97, 0.86 | 0.80, 0.69 |
+
+![Recall against searches/s on one core, for veclog, ScaNN and Faiss](../docs/index-peers.svg)
+
+**Exact search** † is `veclog bench search-only` against Faiss 1.10's `IndexFlatIP`, on 16 vCPUs over 1,000,000 rows of 64 dimensions. veclog completes 2.8-3.2 times as many top-10 searches, but **0.8-0.9** times as many for the top 1,000 (target 2x).
+On data without near neighbors, veclog is about half as fast.
+
+### Qdrant on three machines
+
+veclog 3996bd6 and Qdrant 1.18.3 got load alternately on the same three 8-vCPU Zen 5 VMs, from [`tools/compare`](../tools/compare/README.md) on a fourth. Both had three searchable
+replicas and synced their logs, and veclog's machines also ran its object store. Qdrant acknowledges a write once every live replica has applied it; veclog once two of three logs have it.
+Unless stated, the collection starts with 1 million generated rows of 768 dimensions, and Qdrant has one shard and 2-bit binary quantization with rescoring, the fastest of the settings tried.
+Trials took 3-6 s when idle and 20 s with writes, so no rate is shown to be sustained. [The journal](system-peers.md) has the tuning and every result.
+
+| | Runs | veclog | Qdrant | Ratio |
+|---|---|---|---|---|
+| Idle searches/s at recall 0.951-0.957, closed loop | 3 | 15,800-17,900 | 7,500-8,000 | 2.0-2.4x (target 2x: met) |
+| Idle searches/s at recall 0.953 on 300,000 text embeddings, closed loop | 3 | 15,000-15,400 | 20,600-21,400 | 0.70-0.75x: **missed** |
+| Findable p99 at 1,000 rows/s, beside 1,000 searches/s | 1 | 20 ms | 31 ms | |
+| At 40,000 rows/s | 1 | 2.3 s; it accepts 23,700 rows/s | Over 10 s; it accepts 3,100 rows/s | |
+| Highest rows/s tried with a findable p99 under 1 s | 2 | 10,000; 15,000 in one run | 2,500, but not 3,500 or 4,000 | 4-6x (target 10x: **missed**) |
+| Recall of rows 1-10 s old at 1,000 / 10,000 / 40,000 rows/s | 1 | 0.93 / 0.97 / 0.96 | 1 / 1 / 1 | |
+| First insert to fully indexed; on other machines, with six Qdrant shards | 1 | 68 s; 89 s | 219 s; 159 s | 3.2x; 1.8x |
+| Anonymous memory per row and machine, idle. Both also map 3,150 bytes of files | 1 | 800-920 bytes, of which 310-340 in the query node | 350-370 bytes | |
+| Longest write / search when one machine's processes are killed (texts; int8 quantization) | 3 | 0.03-0.46 s / 0.15-0.42 s | 0.6-4.3 s / 0.45-0.54 s | |
+| VectorDBBench 2.0 on the texts: load and index; searches/s of 16 processes at recall 0.957 | 1 | 71 s; 1,609 | 104 s; 1,795 | 1.5x; 0.9x |
+| Its streaming case at 2,500 rows/s: p99 of one searcher at 50% and 80% of the rows | 1 | 45 and 38 ms | 17 and 14 ms | Qdrant wins |
+
+![Searches/s against recall, and findable latency against the ingest rate, of veclog and Qdrant](../docs/images/qdrant.png)
+
+The [plot's](../docs/images/qdrant.csv) diamonds are the table's figures, with an independent closed loop for each node. Its lines are one loop over all three nodes.
+
+## Three workloads against 362a797c
+
+a449f64a alternated with 362a797c on one fresh 32-vCPU Zen 3 VM, with the newer generator for both: `veclog bench WORKLOAD --duration 30s --server-binary BINARY`, and `--preload-rows 2000000` for `production`.
+Each cell has three runs in their order. Nothing was refused or failed, and no answer was wrong.
+
+| Workload | Build | Acknowledgement p99, ms | Findable p99, ms | Search p99, ms | Query node's bytes a row |
+|---|---|---|---|---|---|
+| `peak` | 362a797c | 11.2; 9.8; 9.8 | 15.6; 14.6; 15.5 | 8.1; 7.5; 7.5 | 279; 275; 277 |
+| | a449f64a | 9.6; 10.2; 9.9 | 14.3; 15.7; 16.5 | 7.9; 8.0; 8.0 | **521; 522; 519** |
+| `peak-768` | 362a797c | 36; 88; 54 | 55; 105; 89 | 29; 33; 32 | 824; 838; 842 |
+| | a449f64a | 17; **447**; 51 | 39; **505**; 64 | 30; 35; 33 | **1,053; 1,162; 1,033** |
+| `production` | 362a797c | 455; 78; 46 | 457; 84; 53 | 65; 11; 11 | 750; 664; 681 |
+| | a449f64a | 43; 54; 82 | 47; 61; 91 | 9; 10; 14 | **879; 927; 848** |
+
+| µs of CPU a row, searches included, median run | Gateway | Log | Query | Flush |
+|---|---|---|---|---|
+| `peak`: 362a797c; a449f64a | 19; 19 | 53; 50 | 37; 37 | 8; 7 |
+| `peak-768` | 24; 26 | 69; 61 | 105; 99 | 17; 14 |
+| `production` | 73; 60 | 69; 62 | 196; 207 | 36; 29 |
+
+Only the query nodes' memory has a median that is over 10% worse. The difference is 220-400 MB a node, which fits the [larger headroom of the garbage collector](marketplace-saturation.md), up from 128 MiB to at most 512.
+No heap profile confirmed that. Over 10 million rows of `marketplace`, a node has [half of 362a797c's memory](marketplace-time.md).
+
+Each build had one run with an acknowledgement p99 of about 450 ms, whose cause was not examined. **The ratios of 0.30 and 0.37 that `peak-768` [had at 96b9f276](fresh-machine-tail.md) did not repeat:** the medians here give 0.94 and 0.72.
+There, every run had a slow period of the disk, and 362a797c's acknowledgements had a p99 of 98-173 ms.

@@ -85,3 +85,16 @@ Copies of the 3 KB vector and system calls dominate the profiles of the mirror, 
 
 The phases were meant to spread the reads, but concurrent reads apparently share wakeups and fsyncs. `GOGC=400` in the mirror cost half as much system time again.
 The findable p99 rose by more than the target's fifth in most runs. Here both clusters share a disk and the cores have other users, so only a full machine can decide that.
+
+### At the target's rate
+
+2f0f532e ran `taskset -c 0-15 veclog bench mirror --server-cpus 0-13 --target-cpus 16-31` on a fresh 32-vCPU Zen 3 VM: 40,000 rows/s of 768 dimensions over 200,000 keys, for 20 s without the mirror and 20 s with it.
+The two rows alternated. All rows were accepted, and the clusters ended equal.
+
+| The target's files | Lag p99, ms | Findable p99 without and with the mirror, ms | Rise | Mirror, µs a change |
+|---|---|---|---|---|
+| On the source's disk | 850; 306; 314 | 99 and 351; 60 and 72; 71 and 77 | **256%**; 20%; 8% | 25; 18; 18 |
+| In tmpfs, which stands in for a disk of its own | 349; 286; 288 | 57 and 103; 56 and 82; 68 and 75 | **82%**; **48%**; 11% | 21; 17; 20 |
+
+**The lag meets its target of 1 s, but the findable p99 rises by more than a fifth in at least half of the runs.** The first run lost 1.7 cores to its host, and had 10 elections.
+A shared disk is not the cause, since tmpfs did not help. The source spends 18-33 µs more on each change, and then uses about 11 of its 14 cores, which the generator shares. Each p99 rests on 1,000 probes.
