@@ -261,7 +261,8 @@ func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 // handleResult returns an error only if the whole read must fail.
 func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[Response]) error {
 	call, err, reference := result.call, result.err, f.getReferenceDuration(result.call)
-	if !f.tracker.removeCall(call) {
+	// A call that the end of the read has canceled stays unanswered, whichever of the two events the read receives first.
+	if err != nil && ctx.Err() != nil || !f.tracker.removeCall(call) {
 		return nil
 	}
 	if err == nil {
