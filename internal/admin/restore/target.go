@@ -62,7 +62,7 @@ func prepareTargets(ctx context.Context, config Config, sources []*sourceCollect
 
 func checkTargetCluster(ctx context.Context, config Config, status *veclogv1.GetStatusResponse) error {
 	// A source does not record which formats its rows use, and an earlier query node would misread a null list element.
-	if err := feature.Require(feature.Version(status.FeatureVersion), feature.Latest); err != nil {
+	if err := feature.Require(feature.Version(status.FeatureVersion), feature.Version5); err != nil {
 		return err
 	}
 	if config.TargetStore == nil {

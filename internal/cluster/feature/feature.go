@@ -20,11 +20,13 @@ const (
 	Version4 Version = 4
 	// Version5 adds the formats and messages that docs/formats/ and the internal protocols mark with "feature version 5".
 	Version5 Version = 5
+	// Version6 adds the formats and messages that docs/formats/ and the internal protocols mark with "feature version 6".
+	Version6 Version = 6
 	// Minimum is the lowest version at which this build serves. It reads the data of all earlier versions, and raises a stopped
 	// cluster to Minimum before any node serves.
 	Minimum = Version4
 	// Latest is the highest version that this build supports, and the version of a new cluster.
-	Latest = Version5
+	Latest = Version6
 )
 
 // Require returns an error if a command needs a higher version than that of the running cluster.
