@@ -4,6 +4,8 @@ import "github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 
 func (s *Searcher) SetMaxBlockCount(count int) { s.finder.refiner.scanner.maxBlockCount = count }
 
+func (s *Searcher) SetLongScanRowCount(count int) { s.longScanRowCount = count }
+
 // CountEntriesWithSketch returns the number of entries, in any list, that have sketch.
 func (l *Lists) CountEntriesWithSketch(sketch []byte) (count int) {
 	for list := range uint32(l.codebook.ListCount()) {

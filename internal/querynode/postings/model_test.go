@@ -241,6 +241,7 @@ func testEachRow(mayMatch func(termindex.RowID) bool) func([]termindex.RowID) ui
 // searchLists derives its choices from the vector, so that a query is always searched in the same way.
 func (m *model) searchLists(slots postings.Views, query postings.Query, dropsBlocks bool) (hits []keyedHit, isExact bool) {
 	searcher := m.lists.NewSearcher(m.space.ComputeDistances)
+	searcher.SetLongScanRowCount(1 << (math.Float32bits(query.Vector[0]) / 2 % 14))
 	if dropsBlocks {
 		searcher.SetMaxBlockCount(1 << (math.Float32bits(query.Vector[1]) % 11))
 	}
@@ -298,9 +299,11 @@ func (m *model) checkSearches() (approximateCount int) {
 		all := copyHits(searchExactly(m, m.space, &sources, postings.Query{Vector: query.Vector, TopK: modelShardCount * modelKeyCount, Accept: query.Accept})[0])
 		if len(all) > 0 && m.random.IntN(4) == 0 {
 			query.MaxDistance = &all[m.random.IntN(min(len(all), 50))].distance
+		} else if len(all) > 0 && ownKey == "" && m.random.IntN(4) == 0 {
+			query.MaxDistance = new(math.Nextafter32(all[0].distance, float32(math.Inf(-1))))
 		}
 		hits, isExact := m.searchLists(slots, query, true)
-		m.checkHits(query, hits, isExact, all, ownKey)
+		checkHits(m, query, hits, isExact, all, ownKey)
 		if undroppedHits, _ := m.searchLists(slots, query, false); !m.isUnsettled {
 			require.Equal(m, undroppedHits, hits, "the result depends on the dropped blocks")
 		}
@@ -312,25 +315,25 @@ func (m *model) checkSearches() (approximateCount int) {
 }
 
 // checkHits takes every live row that passes the filter, in exact order.
-func (m *model) checkHits(query postings.Query, hits []keyedHit, isExact bool, all []keyedHit, ownKey string) {
+func checkHits(t require.TestingT, query postings.Query, hits []keyedHit, isExact bool, all []keyedHit, ownKey string) {
 	if len(all) < 128 {
-		require.True(m, isExact, "only %d rows pass the filter", len(all))
+		require.True(t, isExact, "only %d rows pass the filter", len(all))
 	}
 	all = slices.DeleteFunc(slices.Clone(all), func(hit keyedHit) bool { return query.MaxDistance != nil && hit.distance > *query.MaxDistance })
 	remaining, expected := all, all[:min(len(all), query.TopK)]
 	for _, hit := range hits {
 		index := slices.Index(remaining, hit)
-		require.GreaterOrEqual(m, index, 0, "hit %v is dead, repeated, out of order, filtered out or has a wrong distance", hit)
+		require.GreaterOrEqual(t, index, 0, "hit %v is dead, repeated, out of order, filtered out or has a wrong distance", hit)
 		remaining = remaining[index+1:]
 	}
 	if query.MaxDistance == nil || isExact {
-		require.Len(m, hits, len(expected))
+		require.Len(t, hits, len(expected))
 	}
 	if isExact && len(expected) > 0 {
-		require.Equal(m, expected, hits)
+		require.Equal(t, expected, hits)
 	}
 	if index := slices.IndexFunc(expected, func(hit keyedHit) bool { return hit.key == ownKey }); index >= 0 {
-		require.Contains(m, hits, expected[index], "a row's own vector does not find it")
+		require.Contains(t, hits, expected[index], "a row's own vector does not find it")
 	}
 }
 

@@ -65,10 +65,14 @@ func (s *Searcher) retainPossibleHits(probeCount, hitCount int) {
 	if scanner.shouldScanAllLists(probeCount) {
 		probeCount = scanner.lists.codebook.ListCount()
 	}
-	if scanner.minRetentionLimit < infinity && s.finder.countCompleteMatches() >= hitCount && scanner.scannedRowCount/scanner.probeCount*probeCount > defaultMaxBlockCount*ivf.BlockRowCount {
-		s.rescoreRows(s.finder.matches[:hitCount])
-		scanner.minRetentionLimit = max(scanner.minRetentionLimit, s.getHitBound(min(hitCount, len(s.hits))))
+	isLongScan := scanner.scannedRowCount/scanner.probeCount*probeCount > s.longScanRowCount
+	if !isLongScan || scanner.minRetentionLimit == infinity || s.finder.countCompleteMatches() < hitCount {
+		return
 	}
+	s.rescoreRows(s.finder.matches[:hitCount])
+	// MaxDistance can exclude every rescored row, and is then the bound of the first hit.
+	boundedCount := max(min(hitCount, len(s.hits)), 1)
+	scanner.minRetentionLimit = max(scanner.minRetentionLimit, s.getHitBound(boundedCount))
 }
 
 // growBuffer is slices.Grow that at least doubles the capacity. Go's steps of a quarter would copy a long scan's buffers five times, into new pages.

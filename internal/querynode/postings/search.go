@@ -88,6 +88,8 @@ type Searcher struct {
 	rescoredRowCount int
 	// maxNeededEstimate is the Extent.MaxEstimate of the latest result.
 	maxNeededEstimate float32
+	// A scan of over longScanRowCount entries may drop blocks. Tests lower it, so that small lists reach retainPossibleHits.
+	longScanRowCount int
 
 	identicalCodeMatches []match
 	vectors              [][]byte
@@ -97,7 +99,7 @@ type Searcher struct {
 
 // NewSearcher returns a searcher of l.
 func (l *Lists) NewSearcher(computeDistances DistanceFunc) *Searcher {
-	s := &Searcher{computeDistances: computeDistances}
+	s := &Searcher{computeDistances: computeDistances, longScanRowCount: defaultMaxBlockCount * ivf.BlockRowCount}
 	s.finder.refiner.scanner = listScanner{lists: l, query: l.codebook.NewQuery(), maxBlockCount: defaultMaxBlockCount}
 	if l.layout.linkSize > 0 {
 		s.finder.refiner.scanner.ranks = make([]uint32, l.codebook.ListCount())
