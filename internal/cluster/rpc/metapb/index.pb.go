@@ -203,9 +203,12 @@ type TextIndex struct {
 	// An analyzer.Language.
 	Language string `protobuf:"bytes,3,opt,name=language,proto3" json:"language,omitempty"`
 	// Set by the first gateway that finds the index built in every shard. It is never cleared, except in a copy of the collection.
-	IsReady       bool `protobuf:"varint,4,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReady bool `protobuf:"varint,4,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	// The analyzer.Version with which gateways split a text. The coordinator raises it once the query nodes have rebuilt the index.
+	// A value other than zero requires feature version 6.
+	AnalyzerVersion uint32 `protobuf:"varint,5,opt,name=analyzer_version,json=analyzerVersion,proto3" json:"analyzer_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TextIndex) Reset() {
@@ -264,6 +267,13 @@ func (x *TextIndex) GetIsReady() bool {
 		return x.IsReady
 	}
 	return false
+}
+
+func (x *TextIndex) GetAnalyzerVersion() uint32 {
+	if x != nil {
+		return x.AnalyzerVersion
+	}
+	return 0
 }
 
 // TermColumn is an termquery.Column.
@@ -683,14 +693,15 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\fterm_columns\x18( \x03(\v2\x17.veclog.meta.TermColumnR\vtermColumns\x1a?\n" +
 	"\x11EffortLevelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"r\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\x9d\x01\n" +
 	"\tTextIndex\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x02 \x03(\tR\n" +
 	"attributes\x12\x1a\n" +
 	"\blanguage\x18\x03 \x01(\tR\blanguage\x12\x19\n" +
-	"\bis_ready\x18\x04 \x01(\bR\aisReady\"O\n" +
+	"\bis_ready\x18\x04 \x01(\bR\aisReady\x12)\n" +
+	"\x10analyzer_version\x18\x05 \x01(\rR\x0fanalyzerVersion\"O\n" +
 	"\n" +
 	"TermColumn\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +

@@ -101,6 +101,7 @@ func (m *TextIndex) CloneVT() *TextIndex {
 	r.Id = m.Id
 	r.Language = m.Language
 	r.IsReady = m.IsReady
+	r.AnalyzerVersion = m.AnalyzerVersion
 	if rhs := m.Attributes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -377,6 +378,9 @@ func (this *TextIndex) EqualVT(that *TextIndex) bool {
 		return false
 	}
 	if this.IsReady != that.IsReady {
+		return false
+	}
+	if this.AnalyzerVersion != that.AnalyzerVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -766,6 +770,11 @@ func (m *TextIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnalyzerVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnalyzerVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsReady {
 		i--
@@ -1221,6 +1230,9 @@ func (m *TextIndex) SizeVT() (n int) {
 	}
 	if m.IsReady {
 		n += 2
+	}
+	if m.AnalyzerVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnalyzerVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2030,6 +2042,25 @@ func (m *TextIndex) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReady = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnalyzerVersion", wireType)
+			}
+			m.AnalyzerVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnalyzerVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3433,6 +3464,25 @@ func (m *TextIndex) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReady = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnalyzerVersion", wireType)
+			}
+			m.AnalyzerVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnalyzerVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -669,10 +669,13 @@ type TextQuery struct {
 	Words            []string `protobuf:"bytes,2,rep,name=words,proto3" json:"words,omitempty"`
 	RequiresAllWords bool     `protobuf:"varint,3,opt,name=requires_all_words,json=requiresAllWords,proto3" json:"requires_all_words,omitempty"`
 	// The BM25 weight of each word, and the mean number of words of a row. They are those of the collection, and absent in a count.
-	Weights       []float32 `protobuf:"fixed32,4,rep,packed,name=weights,proto3" json:"weights,omitempty"`
-	MeanLength    float32   `protobuf:"fixed32,5,opt,name=mean_length,json=meanLength,proto3" json:"mean_length,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Weights    []float32 `protobuf:"fixed32,4,rep,packed,name=weights,proto3" json:"weights,omitempty"`
+	MeanLength float32   `protobuf:"fixed32,5,opt,name=mean_length,json=meanLength,proto3" json:"mean_length,omitempty"`
+	// The analyzer.Version that has split the text. A value other than zero requires feature version 6. A node fails with NOT_FOUND
+	// if the text index has been rebuilt with a later version.
+	AnalyzerVersion uint32 `protobuf:"varint,6,opt,name=analyzer_version,json=analyzerVersion,proto3" json:"analyzer_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TextQuery) Reset() {
@@ -740,12 +743,21 @@ func (x *TextQuery) GetMeanLength() float32 {
 	return 0
 }
 
+func (x *TextQuery) GetAnalyzerVersion() uint32 {
+	if x != nil {
+		return x.AnalyzerVersion
+	}
+	return 0
+}
+
 type TextStatisticsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Selection     *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
-	Text          *TextQuery             `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Selection *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	Text      *TextQuery             `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// The gateway does not need word_count, which costs more than all match_counts.
+	OmitsWordCount bool `protobuf:"varint,3,opt,name=omits_word_count,json=omitsWordCount,proto3" json:"omits_word_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TextStatisticsRequest) Reset() {
@@ -790,6 +802,13 @@ func (x *TextStatisticsRequest) GetText() *TextQuery {
 		return x.Text
 	}
 	return nil
+}
+
+func (x *TextStatisticsRequest) GetOmitsWordCount() bool {
+	if x != nil {
+		return x.OmitsWordCount
+	}
+	return false
 }
 
 // TextStatisticsResponse describes the live rows of the covered shards. Large sums other than row_count are estimates.
@@ -1832,10 +1851,12 @@ type ScanOrder struct {
 	Attribute    string                 `protobuf:"bytes,1,opt,name=attribute,proto3" json:"attribute,omitempty"`
 	IsDescending bool                   `protobuf:"varint,2,opt,name=is_descending,json=isDescending,proto3" json:"is_descending,omitempty"`
 	// start_key is empty on the first page. start_value is as in OrderedPage.
-	StartValue    []byte `protobuf:"bytes,3,opt,name=start_value,json=startValue,proto3" json:"start_value,omitempty"`
-	StartKey      string `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartValue []byte `protobuf:"bytes,3,opt,name=start_value,json=startValue,proto3" json:"start_value,omitempty"`
+	StartKey   string `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// Strings that are times ascend by their bytes, among the other strings. It requires feature version 6.
+	SortsTimesAsText bool `protobuf:"varint,5,opt,name=sorts_times_as_text,json=sortsTimesAsText,proto3" json:"sorts_times_as_text,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanOrder) Reset() {
@@ -1894,6 +1915,13 @@ func (x *ScanOrder) GetStartKey() string {
 		return x.StartKey
 	}
 	return ""
+}
+
+func (x *ScanOrder) GetSortsTimesAsText() bool {
+	if x != nil {
+		return x.SortsTimesAsText
+	}
+	return false
 }
 
 // OrderedPage holds the next matching rows of the covered shards together.
@@ -2767,9 +2795,11 @@ type ShardStatus struct {
 	// Every write that was acknowledged this long ago is applied. Absent until the shard has caught up once.
 	StalenessNs *int64 `protobuf:"varint,15,opt,name=staleness_ns,json=stalenessNs,proto3,oneof" json:"staleness_ns,omitempty"`
 	// The ID of the collection's text index if that has been built for the shard, and otherwise zero.
-	TextIndexId   uint64 `protobuf:"fixed64,30,opt,name=text_index_id,json=textIndexId,proto3" json:"text_index_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TextIndexId uint64 `protobuf:"fixed64,30,opt,name=text_index_id,json=textIndexId,proto3" json:"text_index_id,omitempty"`
+	// That text index has also been built with analyzer.LatestVersion. It requires feature version 6.
+	HasLatestTextAnalyzer bool `protobuf:"varint,40,opt,name=has_latest_text_analyzer,json=hasLatestTextAnalyzer,proto3" json:"has_latest_text_analyzer,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -2898,6 +2928,13 @@ func (x *ShardStatus) GetTextIndexId() uint64 {
 		return x.TextIndexId
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetHasLatestTextAnalyzer() bool {
+	if x != nil {
+		return x.HasLatestTextAnalyzer
+	}
+	return false
 }
 
 type GetStatusResponse struct {
@@ -3465,17 +3502,19 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\tReranking\x12\x17\n" +
 	"\arank_by\x18\x01 \x01(\tR\x06rankBy\x12\x1b\n" +
 	"\thit_count\x18\x02 \x01(\rR\bhitCount\x12*\n" +
-	"\x11ranks_all_matches\x18\x03 \x01(\bR\x0franksAllMatches\"\xa5\x01\n" +
+	"\x11ranks_all_matches\x18\x03 \x01(\bR\x0franksAllMatches\"\xd0\x01\n" +
 	"\tTextQuery\x12\x19\n" +
 	"\bindex_id\x18\x01 \x01(\x06R\aindexId\x12\x14\n" +
 	"\x05words\x18\x02 \x03(\tR\x05words\x12,\n" +
 	"\x12requires_all_words\x18\x03 \x01(\bR\x10requiresAllWords\x12\x18\n" +
 	"\aweights\x18\x04 \x03(\x02R\aweights\x12\x1f\n" +
 	"\vmean_length\x18\x05 \x01(\x02R\n" +
-	"meanLength\"{\n" +
+	"meanLength\x12)\n" +
+	"\x10analyzer_version\x18\x06 \x01(\rR\x0fanalyzerVersion\"\xa5\x01\n" +
 	"\x15TextStatisticsRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12+\n" +
-	"\x04text\x18\x02 \x01(\v2\x17.veclog.query.TextQueryR\x04text\"\xab\x01\n" +
+	"\x04text\x18\x02 \x01(\v2\x17.veclog.query.TextQueryR\x04text\x12(\n" +
+	"\x10omits_word_count\x18\x03 \x01(\bR\x0eomitsWordCount\"\xab\x01\n" +
 	"\x16TextStatisticsResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x1d\n" +
@@ -3569,13 +3608,14 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x0einclude_vector\x18\x05 \x01(\bR\rincludeVector\x12'\n" +
 	"\x0fomit_attributes\x18\x06 \x01(\bR\x0eomitAttributes\x12+\n" +
 	"\x11output_attributes\x18( \x03(\tR\x10outputAttributes\x12-\n" +
-	"\x05order\x18) \x01(\v2\x17.veclog.query.ScanOrderR\x05order\"\x8c\x01\n" +
+	"\x05order\x18) \x01(\v2\x17.veclog.query.ScanOrderR\x05order\"\xbb\x01\n" +
 	"\tScanOrder\x12\x1c\n" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12#\n" +
 	"\ris_descending\x18\x02 \x01(\bR\fisDescending\x12\x1f\n" +
 	"\vstart_value\x18\x03 \x01(\fR\n" +
 	"startValue\x12\x1b\n" +
-	"\tstart_key\x18\x04 \x01(\tR\bstartKey\"o\n" +
+	"\tstart_key\x18\x04 \x01(\tR\bstartKey\x12-\n" +
+	"\x13sorts_times_as_text\x18\x05 \x01(\bR\x10sortsTimesAsText\"o\n" +
 	"\vOrderedPage\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.veclog.query.RowR\x04rows\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
@@ -3639,7 +3679,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x15max_omitted_row_count\x18\x03 \x01(\x04R\x12maxOmittedRowCount\x12#\n" +
 	"\rcomplete_size\x18\x04 \x01(\x04R\fcompleteSize\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xeb\x03\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xa4\x04\n" +
 	"\vShardStatus\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x19\n" +
@@ -3659,7 +3699,8 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\vlacks_space\x18\x1f \x01(\bR\n" +
 	"lacksSpace\x12&\n" +
 	"\fstaleness_ns\x18\x0f \x01(\x03H\x00R\vstalenessNs\x88\x01\x01\x12\"\n" +
-	"\rtext_index_id\x18\x1e \x01(\x06R\vtextIndexIdB\x0f\n" +
+	"\rtext_index_id\x18\x1e \x01(\x06R\vtextIndexId\x127\n" +
+	"\x18has_latest_text_analyzer\x18( \x01(\bR\x15hasLatestTextAnalyzerB\x0f\n" +
 	"\r_staleness_ns\"\xc2\x02\n" +
 	"\x11GetStatusResponse\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.veclog.query.ShardStatusR\x06shards\x12\x1f\n" +

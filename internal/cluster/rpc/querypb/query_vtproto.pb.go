@@ -213,6 +213,7 @@ func (m *TextQuery) CloneVT() *TextQuery {
 	r.IndexId = m.IndexId
 	r.RequiresAllWords = m.RequiresAllWords
 	r.MeanLength = m.MeanLength
+	r.AnalyzerVersion = m.AnalyzerVersion
 	if rhs := m.Words; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -241,6 +242,7 @@ func (m *TextStatisticsRequest) CloneVT() *TextStatisticsRequest {
 	r := new(TextStatisticsRequest)
 	r.Selection = m.Selection.CloneVT()
 	r.Text = m.Text.CloneVT()
+	r.OmitsWordCount = m.OmitsWordCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -632,6 +634,7 @@ func (m *ScanOrder) CloneVT() *ScanOrder {
 	r.Attribute = m.Attribute
 	r.IsDescending = m.IsDescending
 	r.StartKey = m.StartKey
+	r.SortsTimesAsText = m.SortsTimesAsText
 	if rhs := m.StartValue; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -998,6 +1001,7 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.LoadError = m.LoadError
 	r.LacksSpace = m.LacksSpace
 	r.TextIndexId = m.TextIndexId
+	r.HasLatestTextAnalyzer = m.HasLatestTextAnalyzer
 	if rhs := m.StalenessNs; rhs != nil {
 		tmpVal := *rhs
 		r.StalenessNs = &tmpVal
@@ -1513,6 +1517,9 @@ func (this *TextQuery) EqualVT(that *TextQuery) bool {
 	if this.MeanLength != that.MeanLength {
 		return false
 	}
+	if this.AnalyzerVersion != that.AnalyzerVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1533,6 +1540,9 @@ func (this *TextStatisticsRequest) EqualVT(that *TextStatisticsRequest) bool {
 		return false
 	}
 	if !this.Text.EqualVT(that.Text) {
+		return false
+	}
+	if this.OmitsWordCount != that.OmitsWordCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2091,6 +2101,9 @@ func (this *ScanOrder) EqualVT(that *ScanOrder) bool {
 	if this.StartKey != that.StartKey {
 		return false
 	}
+	if this.SortsTimesAsText != that.SortsTimesAsText {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2613,6 +2626,9 @@ func (this *ShardStatus) EqualVT(that *ShardStatus) bool {
 		return false
 	}
 	if this.LacksSpace != that.LacksSpace {
+		return false
+	}
+	if this.HasLatestTextAnalyzer != that.HasLatestTextAnalyzer {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3523,6 +3539,11 @@ func (m *TextQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AnalyzerVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnalyzerVersion))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MeanLength != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.MeanLength))))
@@ -3596,6 +3617,16 @@ func (m *TextStatisticsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsWordCount {
+		i--
+		if m.OmitsWordCount {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Text != nil {
 		size, err := m.Text.MarshalToSizedBufferVT(dAtA[:i])
@@ -4649,6 +4680,16 @@ func (m *ScanOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SortsTimesAsText {
+		i--
+		if m.SortsTimesAsText {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.StartKey) > 0 {
 		i -= len(m.StartKey)
 		copy(dAtA[i:], m.StartKey)
@@ -5574,6 +5615,18 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLatestTextAnalyzer {
+		i--
+		if m.HasLatestTextAnalyzer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.LacksSpace {
 		i--
 		if m.LacksSpace {
@@ -6393,6 +6446,9 @@ func (m *TextQuery) SizeVT() (n int) {
 	if m.MeanLength != 0 {
 		n += 5
 	}
+	if m.AnalyzerVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnalyzerVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6410,6 +6466,9 @@ func (m *TextStatisticsRequest) SizeVT() (n int) {
 	if m.Text != nil {
 		l = m.Text.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OmitsWordCount {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6816,6 +6875,9 @@ func (m *ScanOrder) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SortsTimesAsText {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7186,6 +7248,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 		n += 10
 	}
 	if m.LacksSpace {
+		n += 3
+	}
+	if m.HasLatestTextAnalyzer {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9303,6 +9368,25 @@ func (m *TextQuery) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.MeanLength = float32(math.Float32frombits(v))
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnalyzerVersion", wireType)
+			}
+			m.AnalyzerVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnalyzerVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9426,6 +9510,26 @@ func (m *TextStatisticsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsWordCount", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsWordCount = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12184,6 +12288,26 @@ func (m *ScanOrder) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StartKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SortsTimesAsText", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SortsTimesAsText = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14577,6 +14701,26 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksSpace = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLatestTextAnalyzer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLatestTextAnalyzer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17683,6 +17827,25 @@ func (m *TextQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.MeanLength = float32(math.Float32frombits(v))
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnalyzerVersion", wireType)
+			}
+			m.AnalyzerVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnalyzerVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17806,6 +17969,26 @@ func (m *TextStatisticsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsWordCount", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsWordCount = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20575,6 +20758,26 @@ func (m *ScanOrder) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StartKey = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SortsTimesAsText", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SortsTimesAsText = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22976,6 +23179,26 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksSpace = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLatestTextAnalyzer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLatestTextAnalyzer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
