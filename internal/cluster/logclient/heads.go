@@ -18,6 +18,8 @@ type HeadsRequest struct {
 	Shards []uint32
 	// OnHead is called once per shard, as soon as its head is known.
 	OnHead func(shard uint32, head uint64)
+	// onFence, unless it is nil, is called once per shard with the write fence of its group.
+	onFence func(shard uint32, fence *logpb.WriteFence)
 }
 
 // A failed request is repeated after a fraction of the call's age, or as soon as the shard has a new leader.
@@ -54,6 +56,7 @@ func (c *Client) ReadHeads(ctx context.Context, collection *metapb.Collection, r
 	askLeaders := func(repeatsFailed bool) <-chan struct{} {
 		changed := c.leaders.getChanged()
 		for p, peerRequest := range c.assignHeadRequests(collection, unanswered, repeatsFailed) {
+			peerRequest.IncludesFences = request.onFence != nil
 			go p.readHeads(ctx, peerRequest, replies)
 		}
 		return changed
@@ -104,6 +107,9 @@ func applyHeadsReply(reply headsReply, request HeadsRequest, unanswered map[uint
 		if _, ok := unanswered[shard]; ok {
 			delete(unanswered, shard)
 			request.OnHead(shard, reply.Heads[index])
+			if index < len(reply.Fences) {
+				request.onFence(shard, reply.Fences[index])
+			}
 		}
 	}
 	for _, shard := range reply.FailedShards {

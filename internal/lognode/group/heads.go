@@ -1,8 +1,11 @@
 package group
 
 import (
+	"cmp"
+
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
 // headRead is one group's part of a ReadHeads call. It is Raft's ReadIndex protocol, run outside the
@@ -12,6 +15,8 @@ type headRead struct {
 	term   uint64
 	shards []uint32
 	heads  []uint64
+	// fence is nil if the group has never had a write fence.
+	fence *record.Fence
 	// missingCount is the number of confirmations that the majority still lacks.
 	missingCount int
 	// outstandingCount is the number of voters that have not answered.
@@ -85,7 +90,8 @@ func (s *querySet) Completed() <-chan *TermQuery { return s.done }
 // HeadsCall is the state of one ReadHeads call.
 type HeadsCall struct {
 	querySet
-	version uint64
+	version        uint64
+	includesFences bool
 	// changedReads may have been decided since the last TakeResponse, and failedShards have failed since then.
 	changedReads []*headRead
 	failedShards []uint32
@@ -98,7 +104,7 @@ func (h *Host) StartHeadsCall(request *logpb.ReadHeadsRequest) *HeadsCall {
 	c := h.Catalog.GetCollection(request.CollectionId)
 	recordQueryReports(h.Now(), c, request)
 	// The version is read first, so a head that changes during the call makes it outdated.
-	call := &HeadsCall{version: c.getHeadVersion(), unansweredCount: len(request.Shards)}
+	call := &HeadsCall{version: c.getHeadVersion(), includesFences: request.IncludesFences, unansweredCount: len(request.Shards)}
 	call.changedReads, call.failedShards = readCommittedHeads(c, request.Shards, &call.querySet)
 	call.send()
 	return call
@@ -115,6 +121,10 @@ func (c *HeadsCall) TakeResponse() (response *logpb.ReadHeadsResponse, isComplet
 	response = &logpb.ReadHeadsResponse{FailedShards: c.failedShards, Version: c.version}
 	for _, read := range c.changedReads {
 		read.answerIfDecided(response)
+		for c.includesFences && len(response.Fences) < len(response.Shards) {
+			fence := cmp.Or(read.fence, &record.Fence{})
+			response.Fences = append(response.Fences, &logpb.WriteFence{Epoch: fence.Epoch, Writer: fence.Writer[:]})
+		}
 	}
 	c.changedReads, c.failedShards = c.changedReads[:0], nil
 	count := len(response.Shards) + len(response.FailedShards)
@@ -211,7 +221,7 @@ func startHeadRead(g *Group, queries *querySet) *headRead {
 	if current == nil {
 		return nil
 	}
-	read := &headRead{term: current.term, missingCount: (len(current.otherVoters) + 1) / 2}
+	read := &headRead{term: current.term, fence: g.state.publishedFence.Load(), missingCount: (len(current.otherVoters) + 1) / 2}
 	for _, voter := range current.otherVoters {
 		if !voter.peer.IsAvailable() {
 			continue

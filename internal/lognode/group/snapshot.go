@@ -81,6 +81,7 @@ func (m *stateMachine) restore(state *peerpb.GroupState, index uint64) (err erro
 	}
 	m.appliedIndex, m.fence = index, record.Fence{Epoch: state.FenceEpoch}
 	copy(m.fence.Writer[:], state.FenceWriter)
+	m.publishedFence.Store(new(m.fence))
 	m.clock = logClock{logTime: time.Duration(state.LogTimeMs) * time.Millisecond, observedAt: m.worker.now}
 	m.membership = state.Membership
 	m.sparseIndex = nil

@@ -31,6 +31,8 @@ type stateMachine struct {
 	clock      logClock
 	// fence is committed, and can be newer than appliedIndex.
 	fence record.Fence
+	// publishedFence is a copy of fence for other goroutines. Nil stands for the zero value.
+	publishedFence atomic.Pointer[record.Fence]
 	// sparseIndex is never empty. Its first entry is at the index through which the log is truncated.
 	sparseIndex []sparseIndexEntry
 	// pinned is the log after the last flushed index entry, as of the last maintenance.

@@ -36,5 +36,6 @@ func (l *leader) proposeFence(header *record.WriteHeader, sender waiter) (isNew 
 func (m *stateMachine) applyFence(fence record.Fence) {
 	if fence.Epoch > m.fence.Epoch {
 		m.fence = fence
+		m.publishedFence.Store(&fence)
 	}
 }

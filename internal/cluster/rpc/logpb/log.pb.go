@@ -1015,8 +1015,10 @@ type ReadHeadsRequest struct {
 	AppliedPositions []uint64 `protobuf:"varint,4,rep,packed,name=applied_positions,json=appliedPositions,proto3" json:"applied_positions,omitempty"`
 	// Set by a query node whose index memory takes no more inserts of the collection. It names the limit.
 	InsertRefusal string `protobuf:"bytes,5,opt,name=insert_refusal,json=insertRefusal,proto3" json:"insert_refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Asks for ReadHeadsResponse.fences. It needs feature version 6.
+	IncludesFences bool `protobuf:"varint,20,opt,name=includes_fences,json=includesFences,proto3" json:"includes_fences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadHeadsRequest) Reset() {
@@ -1084,6 +1086,66 @@ func (x *ReadHeadsRequest) GetInsertRefusal() string {
 	return ""
 }
 
+func (x *ReadHeadsRequest) GetIncludesFences() bool {
+	if x != nil {
+		return x.IncludesFences
+	}
+	return false
+}
+
+// WriteFence is a record.Fence.
+type WriteFence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Writer        []byte                 `protobuf:"bytes,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteFence) Reset() {
+	*x = WriteFence{}
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteFence) ProtoMessage() {}
+
+func (x *WriteFence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteFence.ProtoReflect.Descriptor instead.
+func (*WriteFence) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WriteFence) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WriteFence) GetWriter() []byte {
+	if x != nil {
+		return x.Writer
+	}
+	return nil
+}
+
 type ReadHeadsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// heads[i] is the confirmed head of shards[i].
@@ -1092,14 +1154,16 @@ type ReadHeadsResponse struct {
 	// Shards whose head this node cannot confirm.
 	FailedShards []uint32 `protobuf:"varint,3,rep,packed,name=failed_shards,json=failedShards,proto3" json:"failed_shards,omitempty"`
 	// Changes whenever a head of the collection changes on this node. It is 0 from a node without ConfirmHeads.
-	Version       uint64 `protobuf:"fixed64,4,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"fixed64,4,opt,name=version,proto3" json:"version,omitempty"`
+	// With includes_fences, fences[i] is the last write fence that the group of shards[i] has acknowledged, or a later committed one.
+	Fences        []*WriteFence `protobuf:"bytes,20,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadHeadsResponse) Reset() {
 	*x = ReadHeadsResponse{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1175,7 @@ func (x *ReadHeadsResponse) String() string {
 func (*ReadHeadsResponse) ProtoMessage() {}
 
 func (x *ReadHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1188,7 @@ func (x *ReadHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHeadsResponse.ProtoReflect.Descriptor instead.
 func (*ReadHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadHeadsResponse) GetShards() []uint32 {
@@ -1155,6 +1219,13 @@ func (x *ReadHeadsResponse) GetVersion() uint64 {
 	return 0
 }
 
+func (x *ReadHeadsResponse) GetFences() []*WriteFence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
 // HeadVersion identifies the heads that one log node returned for some groups of a collection.
 type HeadVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1167,7 +1238,7 @@ type HeadVersion struct {
 
 func (x *HeadVersion) Reset() {
 	*x = HeadVersion{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1250,7 @@ func (x *HeadVersion) String() string {
 func (*HeadVersion) ProtoMessage() {}
 
 func (x *HeadVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1263,7 @@ func (x *HeadVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadVersion.ProtoReflect.Descriptor instead.
 func (*HeadVersion) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeadVersion) GetCollectionId() uint64 {
@@ -1225,7 +1296,7 @@ type ConfirmHeadsRequest struct {
 
 func (x *ConfirmHeadsRequest) Reset() {
 	*x = ConfirmHeadsRequest{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1308,7 @@ func (x *ConfirmHeadsRequest) String() string {
 func (*ConfirmHeadsRequest) ProtoMessage() {}
 
 func (x *ConfirmHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1321,7 @@ func (x *ConfirmHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmHeadsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmHeadsRequest) GetVersions() []*HeadVersion {
@@ -1270,7 +1341,7 @@ type ConfirmHeadsResponse struct {
 
 func (x *ConfirmHeadsResponse) Reset() {
 	*x = ConfirmHeadsResponse{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1353,7 @@ func (x *ConfirmHeadsResponse) String() string {
 func (*ConfirmHeadsResponse) ProtoMessage() {}
 
 func (x *ConfirmHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1366,7 @@ func (x *ConfirmHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmHeadsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmHeadsResponse) GetIsConfirmed() []bool {
@@ -1378,18 +1449,24 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	" \x01(\x03R\fcommitTimeNsJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"`\n" +
 	"\x0fSubscriptionEnd\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12$\n" +
-	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\"\xca\x01\n" +
+	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\"\xf3\x01\n" +
 	"\x10ReadHeadsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12%\n" +
 	"\x0eserving_shards\x18\x03 \x03(\rR\rservingShards\x12+\n" +
 	"\x11applied_positions\x18\x04 \x03(\x04R\x10appliedPositions\x12%\n" +
-	"\x0einsert_refusal\x18\x05 \x01(\tR\rinsertRefusal\"\x80\x01\n" +
+	"\x0einsert_refusal\x18\x05 \x01(\tR\rinsertRefusal\x12'\n" +
+	"\x0fincludes_fences\x18\x14 \x01(\bR\x0eincludesFences\":\n" +
+	"\n" +
+	"WriteFence\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06writer\x18\x02 \x01(\fR\x06writer\"\xb0\x01\n" +
 	"\x11ReadHeadsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05heads\x18\x02 \x03(\x04R\x05heads\x12#\n" +
 	"\rfailed_shards\x18\x03 \x03(\rR\ffailedShards\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x06R\aversion\"d\n" +
+	"\aversion\x18\x04 \x01(\x06R\aversion\x12.\n" +
+	"\x06fences\x18\x14 \x03(\v2\x16.veclog.log.WriteFenceR\x06fences\"d\n" +
 	"\vHeadVersion\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x16\n" +
@@ -1433,7 +1510,7 @@ func file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_logpb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_rpc_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_cluster_rpc_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_cluster_rpc_logpb_log_proto_goTypes = []any{
 	(Code)(0),                    // 0: veclog.log.Code
 	(*ReadClockRequest)(nil),     // 1: veclog.log.ReadClockRequest
@@ -1450,10 +1527,11 @@ var file_internal_cluster_rpc_logpb_log_proto_goTypes = []any{
 	(*SubscribeResponse)(nil),    // 12: veclog.log.SubscribeResponse
 	(*SubscriptionEnd)(nil),      // 13: veclog.log.SubscriptionEnd
 	(*ReadHeadsRequest)(nil),     // 14: veclog.log.ReadHeadsRequest
-	(*ReadHeadsResponse)(nil),    // 15: veclog.log.ReadHeadsResponse
-	(*HeadVersion)(nil),          // 16: veclog.log.HeadVersion
-	(*ConfirmHeadsRequest)(nil),  // 17: veclog.log.ConfirmHeadsRequest
-	(*ConfirmHeadsResponse)(nil), // 18: veclog.log.ConfirmHeadsResponse
+	(*WriteFence)(nil),           // 15: veclog.log.WriteFence
+	(*ReadHeadsResponse)(nil),    // 16: veclog.log.ReadHeadsResponse
+	(*HeadVersion)(nil),          // 17: veclog.log.HeadVersion
+	(*ConfirmHeadsRequest)(nil),  // 18: veclog.log.ConfirmHeadsRequest
+	(*ConfirmHeadsResponse)(nil), // 19: veclog.log.ConfirmHeadsResponse
 }
 var file_internal_cluster_rpc_logpb_log_proto_depIdxs = []int32{
 	4,  // 0: veclog.log.WatchLeadersResponse.leaderships:type_name -> veclog.log.Leadership
@@ -1464,24 +1542,25 @@ var file_internal_cluster_rpc_logpb_log_proto_depIdxs = []int32{
 	11, // 5: veclog.log.SubscribeRequest.starts:type_name -> veclog.log.SubscriptionStart
 	13, // 6: veclog.log.SubscribeResponse.ends:type_name -> veclog.log.SubscriptionEnd
 	0,  // 7: veclog.log.SubscriptionEnd.code:type_name -> veclog.log.Code
-	16, // 8: veclog.log.ConfirmHeadsRequest.versions:type_name -> veclog.log.HeadVersion
-	3,  // 9: veclog.log.Log.WatchLeaders:input_type -> veclog.log.WatchLeadersRequest
-	6,  // 10: veclog.log.Log.Append:input_type -> veclog.log.AppendRequest
-	10, // 11: veclog.log.Log.Subscribe:input_type -> veclog.log.SubscribeRequest
-	14, // 12: veclog.log.Log.ReadHeads:input_type -> veclog.log.ReadHeadsRequest
-	17, // 13: veclog.log.Log.ConfirmHeads:input_type -> veclog.log.ConfirmHeadsRequest
-	1,  // 14: veclog.log.Log.ReadClock:input_type -> veclog.log.ReadClockRequest
-	5,  // 15: veclog.log.Log.WatchLeaders:output_type -> veclog.log.WatchLeadersResponse
-	7,  // 16: veclog.log.Log.Append:output_type -> veclog.log.AppendResponse
-	12, // 17: veclog.log.Log.Subscribe:output_type -> veclog.log.SubscribeResponse
-	15, // 18: veclog.log.Log.ReadHeads:output_type -> veclog.log.ReadHeadsResponse
-	18, // 19: veclog.log.Log.ConfirmHeads:output_type -> veclog.log.ConfirmHeadsResponse
-	2,  // 20: veclog.log.Log.ReadClock:output_type -> veclog.log.ClockReading
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 8: veclog.log.ReadHeadsResponse.fences:type_name -> veclog.log.WriteFence
+	17, // 9: veclog.log.ConfirmHeadsRequest.versions:type_name -> veclog.log.HeadVersion
+	3,  // 10: veclog.log.Log.WatchLeaders:input_type -> veclog.log.WatchLeadersRequest
+	6,  // 11: veclog.log.Log.Append:input_type -> veclog.log.AppendRequest
+	10, // 12: veclog.log.Log.Subscribe:input_type -> veclog.log.SubscribeRequest
+	14, // 13: veclog.log.Log.ReadHeads:input_type -> veclog.log.ReadHeadsRequest
+	18, // 14: veclog.log.Log.ConfirmHeads:input_type -> veclog.log.ConfirmHeadsRequest
+	1,  // 15: veclog.log.Log.ReadClock:input_type -> veclog.log.ReadClockRequest
+	5,  // 16: veclog.log.Log.WatchLeaders:output_type -> veclog.log.WatchLeadersResponse
+	7,  // 17: veclog.log.Log.Append:output_type -> veclog.log.AppendResponse
+	12, // 18: veclog.log.Log.Subscribe:output_type -> veclog.log.SubscribeResponse
+	16, // 19: veclog.log.Log.ReadHeads:output_type -> veclog.log.ReadHeadsResponse
+	19, // 20: veclog.log.Log.ConfirmHeads:output_type -> veclog.log.ConfirmHeadsResponse
+	2,  // 21: veclog.log.Log.ReadClock:output_type -> veclog.log.ClockReading
+	16, // [16:22] is the sub-list for method output_type
+	10, // [10:16] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_logpb_log_proto_init() }
@@ -1495,7 +1574,7 @@ func file_internal_cluster_rpc_logpb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_logpb_log_proto_rawDesc), len(file_internal_cluster_rpc_logpb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -994,10 +994,12 @@ func (x *Move) GetHasFailedTarget() bool {
 
 // RecordedCheckpoints repeats a checkpoint record of the bucket, for a gateway that reaches no flush node.
 type RecordedCheckpoints struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoints   []uint64               `protobuf:"varint,1,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoints []uint64               `protobuf:"varint,1,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// The bucket holds the collection's settings as of at least this revision. Feature version 6.
+	SettingsRevision int64 `protobuf:"varint,2,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecordedCheckpoints) Reset() {
@@ -1035,6 +1037,13 @@ func (x *RecordedCheckpoints) GetCheckpoints() []uint64 {
 		return x.Checkpoints
 	}
 	return nil
+}
+
+func (x *RecordedCheckpoints) GetSettingsRevision() int64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
 }
 
 var File_internal_cluster_rpc_metapb_meta_proto protoreflect.FileDescriptor
@@ -1122,9 +1131,10 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\rother_sources\x18\x03 \x03(\tR\fotherSources\x12#\n" +
 	"\rother_targets\x18\x04 \x03(\tR\fotherTargets\x12*\n" +
 	"\x11has_failed_target\x18\n" +
-	" \x01(\bR\x0fhasFailedTarget\"7\n" +
+	" \x01(\bR\x0fhasFailedTarget\"d\n" +
 	"\x13RecordedCheckpoints\x12 \n" +
-	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints*R\n" +
+	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints\x12+\n" +
+	"\x11settings_revision\x18\x02 \x01(\x03R\x10settingsRevision*R\n" +
 	"\x06Metric\x12\x16\n" +
 	"\x12METRIC_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tMETRIC_L2\x10\x01\x12\x11\n" +

@@ -309,6 +309,7 @@ func (m *RecordedCheckpoints) CloneVT() *RecordedCheckpoints {
 		return (*RecordedCheckpoints)(nil)
 	}
 	r := new(RecordedCheckpoints)
+	r.SettingsRevision = m.SettingsRevision
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -789,6 +790,9 @@ func (this *RecordedCheckpoints) EqualVT(that *RecordedCheckpoints) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.SettingsRevision != that.SettingsRevision {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1639,6 +1643,11 @@ func (m *RecordedCheckpoints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SettingsRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsRevision))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Checkpoints) > 0 {
 		var pksize2 int
 		for _, num := range m.Checkpoints {
@@ -2007,6 +2016,9 @@ func (m *RecordedCheckpoints) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.SettingsRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettingsRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4227,6 +4239,25 @@ func (m *RecordedCheckpoints) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoints", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsRevision", wireType)
+			}
+			m.SettingsRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -6557,6 +6588,25 @@ func (m *RecordedCheckpoints) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoints", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsRevision", wireType)
+			}
+			m.SettingsRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

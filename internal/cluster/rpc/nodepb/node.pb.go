@@ -382,6 +382,8 @@ type NodeHealth struct {
 	HasLostFailingShards bool `protobuf:"varint,35,opt,name=has_lost_failing_shards,json=hasLostFailingShards,proto3" json:"has_lost_failing_shards,omitempty"`
 	// Set by a flush or log node that keeps deleted or replaced rows well past their deadline: the time since that deadline.
 	ErasureDelayNs int64 `protobuf:"varint,36,opt,name=erasure_delay_ns,json=erasureDelayNs,proto3" json:"erasure_delay_ns,omitempty"`
+	// Set by a flush node: the object keys of some live segments that were missing or corrupt when it last read them.
+	CorruptSegmentKeys []string `protobuf:"bytes,37,rep,name=corrupt_segment_keys,json=corruptSegmentKeys,proto3" json:"corrupt_segment_keys,omitempty"`
 	// Set by a meta node: the voters of its etcd cluster.
 	EtcdVoterCount uint32 `protobuf:"varint,40,opt,name=etcd_voter_count,json=etcdVoterCount,proto3" json:"etcd_voter_count,omitempty"`
 	// Set by a meta node that is the only voter: those of its --meta-endpoints that do not answer, for which its next start would wait.
@@ -516,6 +518,13 @@ func (x *NodeHealth) GetErasureDelayNs() int64 {
 		return x.ErasureDelayNs
 	}
 	return 0
+}
+
+func (x *NodeHealth) GetCorruptSegmentKeys() []string {
+	if x != nil {
+		return x.CorruptSegmentKeys
+	}
+	return nil
 }
 
 func (x *NodeHealth) GetEtcdVoterCount() uint32 {
@@ -955,7 +964,7 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x12GetMetricsResponse\x12\x1a\n" +
 	"\bfamilies\x18\x01 \x03(\fR\bfamilies\x124\n" +
 	"\x16anonymous_memory_bytes\x18\x02 \x01(\x04R\x14anonymousMemoryBytes\"\x12\n" +
-	"\x10GetHealthRequest\"\xa7\x06\n" +
+	"\x10GetHealthRequest\"\xd9\x06\n" +
 	"\n" +
 	"NodeHealth\x12\x1d\n" +
 	"\n" +
@@ -974,7 +983,8 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x11awaited_log_nodes\x18\x14 \x03(\tR\x0fawaitedLogNodes\x122\n" +
 	"\x15version_erasure_error\x18\" \x01(\tR\x13versionErasureError\x125\n" +
 	"\x17has_lost_failing_shards\x18# \x01(\bR\x14hasLostFailingShards\x12(\n" +
-	"\x10erasure_delay_ns\x18$ \x01(\x03R\x0eerasureDelayNs\x12(\n" +
+	"\x10erasure_delay_ns\x18$ \x01(\x03R\x0eerasureDelayNs\x120\n" +
+	"\x14corrupt_segment_keys\x18% \x03(\tR\x12corruptSegmentKeys\x12(\n" +
 	"\x10etcd_voter_count\x18( \x01(\rR\x0eetcdVoterCount\x122\n" +
 	"\x15silent_meta_endpoints\x18) \x03(\tR\x13silentMetaEndpoints\"D\n" +
 	"\aShardID\x12#\n" +

@@ -200,6 +200,11 @@ func (m *NodeHealth) CloneVT() *NodeHealth {
 		copy(tmpContainer, rhs)
 		r.AwaitedLogNodes = tmpContainer
 	}
+	if rhs := m.CorruptSegmentKeys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CorruptSegmentKeys = tmpContainer
+	}
 	if rhs := m.SilentMetaEndpoints; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -608,6 +613,15 @@ func (this *NodeHealth) EqualVT(that *NodeHealth) bool {
 	}
 	if this.ErasureDelayNs != that.ErasureDelayNs {
 		return false
+	}
+	if len(this.CorruptSegmentKeys) != len(that.CorruptSegmentKeys) {
+		return false
+	}
+	for i, vx := range this.CorruptSegmentKeys {
+		vy := that.CorruptSegmentKeys[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.EtcdVoterCount != that.EtcdVoterCount {
 		return false
@@ -1159,6 +1173,17 @@ func (m *NodeHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.CorruptSegmentKeys) > 0 {
+		for iNdEx := len(m.CorruptSegmentKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CorruptSegmentKeys[iNdEx])
+			copy(dAtA[i:], m.CorruptSegmentKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CorruptSegmentKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if m.ErasureDelayNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasureDelayNs))
@@ -1831,6 +1856,12 @@ func (m *NodeHealth) SizeVT() (n int) {
 	}
 	if m.ErasureDelayNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasureDelayNs))
+	}
+	if len(m.CorruptSegmentKeys) > 0 {
+		for _, s := range m.CorruptSegmentKeys {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.EtcdVoterCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EtcdVoterCount))
@@ -2946,6 +2977,38 @@ func (m *NodeHealth) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorruptSegmentKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CorruptSegmentKeys = append(m.CorruptSegmentKeys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EtcdVoterCount", wireType)
@@ -4788,6 +4851,42 @@ func (m *NodeHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorruptSegmentKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.CorruptSegmentKeys = append(m.CorruptSegmentKeys, stringValue)
+			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EtcdVoterCount", wireType)

@@ -1,0 +1,31 @@
+package logclient
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+)
+
+// ReadFences returns the write fence of each log group of a collection, in any order. Each is at least as late as every fence that its
+// group had acknowledged before the call. It requires feature version 6.
+func (c *Client) ReadFences(ctx context.Context, schema *metapb.Collection) (fences []record.Fence, err error) {
+	request := HeadsRequest{OnHead: func(uint32, uint64) {}, onFence: func(_ uint32, received *logpb.WriteFence) {
+		fence := record.Fence{Epoch: received.Epoch}
+		copy(fence.Writer[:], received.Writer)
+		fences = append(fences, fence)
+	}}
+	// Shard i is the first shard of log group i.
+	for index := range schema.LogGroupCount {
+		request.Shards = append(request.Shards, index)
+	}
+	if err := c.ReadHeads(ctx, schema, request); err != nil {
+		return nil, err
+	}
+	if len(fences) != len(request.Shards) {
+		return nil, fmt.Errorf("the log nodes have returned the write fences of %d log groups, expected %d", len(fences), len(request.Shards))
+	}
+	return fences, nil
+}
