@@ -450,6 +450,8 @@ type MetadataCopy struct {
 	Entries          []*MetadataEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// In a log node's copy, the latest announced generation. The log node ignores all earlier ones.
 	MinGeneration int64 `protobuf:"varint,5,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
+	// In a log node's copy, the last marker that the node has committed. Metadata without it lacks changes of the copy. Feature version 6.
+	Marker        *HistoryMarker `protobuf:"bytes,20,opt,name=marker,proto3" json:"marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,6 +521,128 @@ func (x *MetadataCopy) GetMinGeneration() int64 {
 	return 0
 }
 
+func (x *MetadataCopy) GetMarker() *HistoryMarker {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
+// HistoryMarker states that one process of a log node has read this history of the metadata through a revision.
+type HistoryMarker struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	LogNode string                 `protobuf:"bytes,1,opt,name=log_node,json=logNode,proto3" json:"log_node,omitempty"`
+	// Random.
+	ProcessId     uint64 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Generation    int64  `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Revision      int64  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryMarker) Reset() {
+	*x = HistoryMarker{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryMarker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryMarker) ProtoMessage() {}
+
+func (x *HistoryMarker) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryMarker.ProtoReflect.Descriptor instead.
+func (*HistoryMarker) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HistoryMarker) GetLogNode() string {
+	if x != nil {
+		return x.LogNode
+	}
+	return ""
+}
+
+func (x *HistoryMarker) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *HistoryMarker) GetGeneration() int64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *HistoryMarker) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// HistoryMarkers holds the last marker of each of a log node's latest processes, the newest last.
+type HistoryMarkers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Markers       []*HistoryMarker       `protobuf:"bytes,1,rep,name=markers,proto3" json:"markers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryMarkers) Reset() {
+	*x = HistoryMarkers{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryMarkers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryMarkers) ProtoMessage() {}
+
+func (x *HistoryMarkers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryMarkers.ProtoReflect.Descriptor instead.
+func (*HistoryMarkers) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HistoryMarkers) GetMarkers() []*HistoryMarker {
+	if x != nil {
+		return x.Markers
+	}
+	return nil
+}
+
 // MetadataEntry has the fields of an etcd key-value pair.
 type MetadataEntry struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -533,7 +657,7 @@ type MetadataEntry struct {
 
 func (x *MetadataEntry) Reset() {
 	*x = MetadataEntry{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +669,7 @@ func (x *MetadataEntry) String() string {
 func (*MetadataEntry) ProtoMessage() {}
 
 func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +682,7 @@ func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
 func (*MetadataEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MetadataEntry) GetKey() string {
@@ -607,7 +731,7 @@ type MetadataOffer struct {
 
 func (x *MetadataOffer) Reset() {
 	*x = MetadataOffer{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +743,7 @@ func (x *MetadataOffer) String() string {
 func (*MetadataOffer) ProtoMessage() {}
 
 func (x *MetadataOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +756,7 @@ func (x *MetadataOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataOffer.ProtoReflect.Descriptor instead.
 func (*MetadataOffer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MetadataOffer) GetLogNode() string {
@@ -660,7 +784,7 @@ type OfferMetadataCopyResponse struct {
 
 func (x *OfferMetadataCopyResponse) Reset() {
 	*x = OfferMetadataCopyResponse{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +796,7 @@ func (x *OfferMetadataCopyResponse) String() string {
 func (*OfferMetadataCopyResponse) ProtoMessage() {}
 
 func (x *OfferMetadataCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +809,7 @@ func (x *OfferMetadataCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferMetadataCopyResponse.ProtoReflect.Descriptor instead.
 func (*OfferMetadataCopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OfferMetadataCopyResponse) GetNeedsEntries() bool {
@@ -710,7 +834,7 @@ type AnnounceGenerationResponse struct {
 
 func (x *AnnounceGenerationResponse) Reset() {
 	*x = AnnounceGenerationResponse{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +846,7 @@ func (x *AnnounceGenerationResponse) String() string {
 func (*AnnounceGenerationResponse) ProtoMessage() {}
 
 func (x *AnnounceGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +859,7 @@ func (x *AnnounceGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceGenerationResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{13}
 }
 
 type DescribeMetadataRequest struct {
@@ -746,7 +870,7 @@ type DescribeMetadataRequest struct {
 
 func (x *DescribeMetadataRequest) Reset() {
 	*x = DescribeMetadataRequest{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +882,7 @@ func (x *DescribeMetadataRequest) String() string {
 func (*DescribeMetadataRequest) ProtoMessage() {}
 
 func (x *DescribeMetadataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +895,7 @@ func (x *DescribeMetadataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeMetadataRequest.ProtoReflect.Descriptor instead.
 func (*DescribeMetadataRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{14}
 }
 
 type MetadataDescription struct {
@@ -795,7 +919,7 @@ type MetadataDescription struct {
 
 func (x *MetadataDescription) Reset() {
 	*x = MetadataDescription{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +931,7 @@ func (x *MetadataDescription) String() string {
 func (*MetadataDescription) ProtoMessage() {}
 
 func (x *MetadataDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +944,7 @@ func (x *MetadataDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataDescription.ProtoReflect.Descriptor instead.
 func (*MetadataDescription) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MetadataDescription) GetName() string {
@@ -884,7 +1008,7 @@ type MetaMember struct {
 
 func (x *MetaMember) Reset() {
 	*x = MetaMember{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1020,7 @@ func (x *MetaMember) String() string {
 func (*MetaMember) ProtoMessage() {}
 
 func (x *MetaMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1033,7 @@ func (x *MetaMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaMember.ProtoReflect.Descriptor instead.
 func (*MetaMember) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MetaMember) GetId() uint64 {
@@ -949,7 +1073,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1085,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1098,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeclareLostRequest) GetEndpoints() []string {
@@ -992,7 +1116,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1128,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1141,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{18}
 }
 
 type InstallMetadataRequest struct {
@@ -1033,7 +1157,7 @@ type InstallMetadataRequest struct {
 
 func (x *InstallMetadataRequest) Reset() {
 	*x = InstallMetadataRequest{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1169,7 @@ func (x *InstallMetadataRequest) String() string {
 func (*InstallMetadataRequest) ProtoMessage() {}
 
 func (x *InstallMetadataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1182,7 @@ func (x *InstallMetadataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMetadataRequest.ProtoReflect.Descriptor instead.
 func (*InstallMetadataRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InstallMetadataRequest) GetClusterId() string {
@@ -1090,7 +1214,7 @@ type InstallMetadataResponse struct {
 
 func (x *InstallMetadataResponse) Reset() {
 	*x = InstallMetadataResponse{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1226,7 @@ func (x *InstallMetadataResponse) String() string {
 func (*InstallMetadataResponse) ProtoMessage() {}
 
 func (x *InstallMetadataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1239,7 @@ func (x *InstallMetadataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMetadataResponse.ProtoReflect.Descriptor instead.
 func (*InstallMetadataResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{20}
 }
 
 var File_internal_cluster_rpc_metapb_membership_proto protoreflect.FileDescriptor
@@ -1156,14 +1280,25 @@ const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"\vSyncCounter\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value\x12&\n" +
-	"\x0fetcd_cluster_id\x18\x03 \x01(\x06R\retcdClusterId\"\xd4\x01\n" +
+	"\x0fetcd_cluster_id\x18\x03 \x01(\x06R\retcdClusterId\"\x88\x02\n" +
 	"\fMetadataCopy\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12,\n" +
 	"\x12log_disks_revision\x18\x03 \x01(\x03R\x10logDisksRevision\x124\n" +
 	"\aentries\x18\x04 \x03(\v2\x1a.veclog.meta.MetadataEntryR\aentries\x12%\n" +
-	"\x0emin_generation\x18\x05 \x01(\x03R\rminGeneration\"\x9d\x01\n" +
+	"\x0emin_generation\x18\x05 \x01(\x03R\rminGeneration\x122\n" +
+	"\x06marker\x18\x14 \x01(\v2\x1a.veclog.meta.HistoryMarkerR\x06marker\"\x85\x01\n" +
+	"\rHistoryMarker\x12\x19\n" +
+	"\blog_node\x18\x01 \x01(\tR\alogNode\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x03R\n" +
+	"generation\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\"F\n" +
+	"\x0eHistoryMarkers\x124\n" +
+	"\amarkers\x18\x01 \x03(\v2\x1a.veclog.meta.HistoryMarkerR\amarkers\"\x9d\x01\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +
@@ -1225,7 +1360,7 @@ func file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_membership_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_cluster_rpc_metapb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_rpc_metapb_membership_proto_goTypes = []any{
 	(*GetMemberStatusRequest)(nil),     // 0: veclog.meta.GetMemberStatusRequest
 	(*MemberStatus)(nil),               // 1: veclog.meta.MemberStatus
@@ -1235,52 +1370,56 @@ var file_internal_cluster_rpc_metapb_membership_proto_goTypes = []any{
 	(*CreateClusterResponse)(nil),      // 5: veclog.meta.CreateClusterResponse
 	(*SyncCounter)(nil),                // 6: veclog.meta.SyncCounter
 	(*MetadataCopy)(nil),               // 7: veclog.meta.MetadataCopy
-	(*MetadataEntry)(nil),              // 8: veclog.meta.MetadataEntry
-	(*MetadataOffer)(nil),              // 9: veclog.meta.MetadataOffer
-	(*OfferMetadataCopyResponse)(nil),  // 10: veclog.meta.OfferMetadataCopyResponse
-	(*AnnounceGenerationResponse)(nil), // 11: veclog.meta.AnnounceGenerationResponse
-	(*DescribeMetadataRequest)(nil),    // 12: veclog.meta.DescribeMetadataRequest
-	(*MetadataDescription)(nil),        // 13: veclog.meta.MetadataDescription
-	(*MetaMember)(nil),                 // 14: veclog.meta.MetaMember
-	(*DeclareLostRequest)(nil),         // 15: veclog.meta.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 16: veclog.meta.DeclareLostResponse
-	(*InstallMetadataRequest)(nil),     // 17: veclog.meta.InstallMetadataRequest
-	(*InstallMetadataResponse)(nil),    // 18: veclog.meta.InstallMetadataResponse
-	nil,                                // 19: veclog.meta.MemberStatus.AcknowledgedIndexesEntry
+	(*HistoryMarker)(nil),              // 8: veclog.meta.HistoryMarker
+	(*HistoryMarkers)(nil),             // 9: veclog.meta.HistoryMarkers
+	(*MetadataEntry)(nil),              // 10: veclog.meta.MetadataEntry
+	(*MetadataOffer)(nil),              // 11: veclog.meta.MetadataOffer
+	(*OfferMetadataCopyResponse)(nil),  // 12: veclog.meta.OfferMetadataCopyResponse
+	(*AnnounceGenerationResponse)(nil), // 13: veclog.meta.AnnounceGenerationResponse
+	(*DescribeMetadataRequest)(nil),    // 14: veclog.meta.DescribeMetadataRequest
+	(*MetadataDescription)(nil),        // 15: veclog.meta.MetadataDescription
+	(*MetaMember)(nil),                 // 16: veclog.meta.MetaMember
+	(*DeclareLostRequest)(nil),         // 17: veclog.meta.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 18: veclog.meta.DeclareLostResponse
+	(*InstallMetadataRequest)(nil),     // 19: veclog.meta.InstallMetadataRequest
+	(*InstallMetadataResponse)(nil),    // 20: veclog.meta.InstallMetadataResponse
+	nil,                                // 21: veclog.meta.MemberStatus.AcknowledgedIndexesEntry
 }
 var file_internal_cluster_rpc_metapb_membership_proto_depIdxs = []int32{
 	3,  // 0: veclog.meta.MemberStatus.last_entry:type_name -> veclog.meta.RaftEntryID
-	19, // 1: veclog.meta.MemberStatus.acknowledged_indexes:type_name -> veclog.meta.MemberStatus.AcknowledgedIndexesEntry
+	21, // 1: veclog.meta.MemberStatus.acknowledged_indexes:type_name -> veclog.meta.MemberStatus.AcknowledgedIndexesEntry
 	2,  // 2: veclog.meta.MemberStatus.lineage:type_name -> veclog.meta.Lineage
-	8,  // 3: veclog.meta.MetadataCopy.entries:type_name -> veclog.meta.MetadataEntry
-	7,  // 4: veclog.meta.MetadataOffer.copy:type_name -> veclog.meta.MetadataCopy
-	2,  // 5: veclog.meta.OfferMetadataCopyResponse.announced:type_name -> veclog.meta.Lineage
-	7,  // 6: veclog.meta.MetadataDescription.stored:type_name -> veclog.meta.MetadataCopy
-	14, // 7: veclog.meta.MetadataDescription.members:type_name -> veclog.meta.MetaMember
-	9,  // 8: veclog.meta.MetadataDescription.offers:type_name -> veclog.meta.MetadataOffer
-	7,  // 9: veclog.meta.MetadataDescription.offered_copies:type_name -> veclog.meta.MetadataCopy
-	8,  // 10: veclog.meta.InstallMetadataRequest.entries:type_name -> veclog.meta.MetadataEntry
-	0,  // 11: veclog.meta.Membership.GetMemberStatus:input_type -> veclog.meta.GetMemberStatusRequest
-	4,  // 12: veclog.meta.Membership.CreateCluster:input_type -> veclog.meta.CreateClusterRequest
-	6,  // 13: veclog.meta.Membership.ExchangeSyncCounter:input_type -> veclog.meta.SyncCounter
-	9,  // 14: veclog.meta.Membership.OfferMetadataCopy:input_type -> veclog.meta.MetadataOffer
-	12, // 15: veclog.meta.Membership.DescribeMetadata:input_type -> veclog.meta.DescribeMetadataRequest
-	15, // 16: veclog.meta.Membership.DeclareLost:input_type -> veclog.meta.DeclareLostRequest
-	2,  // 17: veclog.meta.Membership.AnnounceGeneration:input_type -> veclog.meta.Lineage
-	17, // 18: veclog.meta.Membership.InstallMetadata:input_type -> veclog.meta.InstallMetadataRequest
-	1,  // 19: veclog.meta.Membership.GetMemberStatus:output_type -> veclog.meta.MemberStatus
-	5,  // 20: veclog.meta.Membership.CreateCluster:output_type -> veclog.meta.CreateClusterResponse
-	6,  // 21: veclog.meta.Membership.ExchangeSyncCounter:output_type -> veclog.meta.SyncCounter
-	10, // 22: veclog.meta.Membership.OfferMetadataCopy:output_type -> veclog.meta.OfferMetadataCopyResponse
-	13, // 23: veclog.meta.Membership.DescribeMetadata:output_type -> veclog.meta.MetadataDescription
-	16, // 24: veclog.meta.Membership.DeclareLost:output_type -> veclog.meta.DeclareLostResponse
-	11, // 25: veclog.meta.Membership.AnnounceGeneration:output_type -> veclog.meta.AnnounceGenerationResponse
-	18, // 26: veclog.meta.Membership.InstallMetadata:output_type -> veclog.meta.InstallMetadataResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 3: veclog.meta.MetadataCopy.entries:type_name -> veclog.meta.MetadataEntry
+	8,  // 4: veclog.meta.MetadataCopy.marker:type_name -> veclog.meta.HistoryMarker
+	8,  // 5: veclog.meta.HistoryMarkers.markers:type_name -> veclog.meta.HistoryMarker
+	7,  // 6: veclog.meta.MetadataOffer.copy:type_name -> veclog.meta.MetadataCopy
+	2,  // 7: veclog.meta.OfferMetadataCopyResponse.announced:type_name -> veclog.meta.Lineage
+	7,  // 8: veclog.meta.MetadataDescription.stored:type_name -> veclog.meta.MetadataCopy
+	16, // 9: veclog.meta.MetadataDescription.members:type_name -> veclog.meta.MetaMember
+	11, // 10: veclog.meta.MetadataDescription.offers:type_name -> veclog.meta.MetadataOffer
+	7,  // 11: veclog.meta.MetadataDescription.offered_copies:type_name -> veclog.meta.MetadataCopy
+	10, // 12: veclog.meta.InstallMetadataRequest.entries:type_name -> veclog.meta.MetadataEntry
+	0,  // 13: veclog.meta.Membership.GetMemberStatus:input_type -> veclog.meta.GetMemberStatusRequest
+	4,  // 14: veclog.meta.Membership.CreateCluster:input_type -> veclog.meta.CreateClusterRequest
+	6,  // 15: veclog.meta.Membership.ExchangeSyncCounter:input_type -> veclog.meta.SyncCounter
+	11, // 16: veclog.meta.Membership.OfferMetadataCopy:input_type -> veclog.meta.MetadataOffer
+	14, // 17: veclog.meta.Membership.DescribeMetadata:input_type -> veclog.meta.DescribeMetadataRequest
+	17, // 18: veclog.meta.Membership.DeclareLost:input_type -> veclog.meta.DeclareLostRequest
+	2,  // 19: veclog.meta.Membership.AnnounceGeneration:input_type -> veclog.meta.Lineage
+	19, // 20: veclog.meta.Membership.InstallMetadata:input_type -> veclog.meta.InstallMetadataRequest
+	1,  // 21: veclog.meta.Membership.GetMemberStatus:output_type -> veclog.meta.MemberStatus
+	5,  // 22: veclog.meta.Membership.CreateCluster:output_type -> veclog.meta.CreateClusterResponse
+	6,  // 23: veclog.meta.Membership.ExchangeSyncCounter:output_type -> veclog.meta.SyncCounter
+	12, // 24: veclog.meta.Membership.OfferMetadataCopy:output_type -> veclog.meta.OfferMetadataCopyResponse
+	15, // 25: veclog.meta.Membership.DescribeMetadata:output_type -> veclog.meta.MetadataDescription
+	18, // 26: veclog.meta.Membership.DeclareLost:output_type -> veclog.meta.DeclareLostResponse
+	13, // 27: veclog.meta.Membership.AnnounceGeneration:output_type -> veclog.meta.AnnounceGenerationResponse
+	20, // 28: veclog.meta.Membership.InstallMetadata:output_type -> veclog.meta.InstallMetadataResponse
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_membership_proto_init() }
@@ -1294,7 +1433,7 @@ func file_internal_cluster_rpc_metapb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_membership_proto_rawDesc), len(file_internal_cluster_rpc_metapb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -220,9 +220,12 @@ type Node struct {
 	// A gateway states this in its appends. It is random, and zero before feature version 5.
 	ProcessId uint64 `protobuf:"fixed64,41,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The coordinator has revoked process_id, so log nodes refuse it.
-	IsRetired     bool `protobuf:"varint,42,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRetired bool `protobuf:"varint,42,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	// Set by a flush node, by collection ID: the object store has a state that the metadata or the log lacks. The text names the remedy.
+	// While the node is live, gateways refuse the collection's writes. Earlier releases ignore this field.
+	HistoryConflicts map[uint64]string `protobuf:"bytes,60,rep,name=history_conflicts,json=historyConflicts,proto3" json:"history_conflicts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -393,6 +396,13 @@ func (x *Node) GetIsRetired() bool {
 		return x.IsRetired
 	}
 	return false
+}
+
+func (x *Node) GetHistoryConflicts() map[uint64]string {
+	if x != nil {
+		return x.HistoryConflicts
+	}
+	return nil
 }
 
 // Collection is an immutable schema.
@@ -1053,7 +1063,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"&internal/cluster/rpc/metapb/meta.proto\x12\vveclog.meta\"B\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
-	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xd4\x05\n" +
+	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xef\x06\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1077,7 +1087,11 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18) \x01(\x06R\tprocessId\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18* \x01(\bR\tisRetired\"\xbf\x04\n" +
+	"is_retired\x18* \x01(\bR\tisRetired\x12T\n" +
+	"\x11history_conflicts\x18< \x03(\v2'.veclog.meta.Node.HistoryConflictsEntryR\x10historyConflicts\x1aC\n" +
+	"\x15HistoryConflictsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbf\x04\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1161,7 +1175,7 @@ func file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_cluster_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_cluster_rpc_metapb_meta_proto_goTypes = []any{
 	(Metric)(0),                  // 0: veclog.meta.Metric
 	(VectorType)(0),              // 1: veclog.meta.VectorType
@@ -1176,24 +1190,26 @@ var file_internal_cluster_rpc_metapb_meta_proto_goTypes = []any{
 	(*ShardPlacement)(nil),       // 10: veclog.meta.ShardPlacement
 	(*Move)(nil),                 // 11: veclog.meta.Move
 	(*RecordedCheckpoints)(nil),  // 12: veclog.meta.RecordedCheckpoints
-	nil,                          // 13: veclog.meta.Placement.QueryWeightsEntry
+	nil,                          // 13: veclog.meta.Node.HistoryConflictsEntry
+	nil,                          // 14: veclog.meta.Placement.QueryWeightsEntry
 }
 var file_internal_cluster_rpc_metapb_meta_proto_depIdxs = []int32{
-	0,  // 0: veclog.meta.Collection.metric:type_name -> veclog.meta.Metric
-	1,  // 1: veclog.meta.Collection.vector_type:type_name -> veclog.meta.VectorType
-	5,  // 2: veclog.meta.Collection.attribute_declarations:type_name -> veclog.meta.AttributeDeclaration
-	9,  // 3: veclog.meta.Placement.groups:type_name -> veclog.meta.GroupPlacement
-	10, // 4: veclog.meta.Placement.shards:type_name -> veclog.meta.ShardPlacement
-	7,  // 5: veclog.meta.Placement.mirrors:type_name -> veclog.meta.Mirrors
-	13, // 6: veclog.meta.Placement.query_weights:type_name -> veclog.meta.Placement.QueryWeightsEntry
-	8,  // 7: veclog.meta.Mirrors.groups:type_name -> veclog.meta.MirrorGroup
-	11, // 8: veclog.meta.GroupPlacement.move:type_name -> veclog.meta.Move
-	11, // 9: veclog.meta.ShardPlacement.query_move:type_name -> veclog.meta.Move
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 0: veclog.meta.Node.history_conflicts:type_name -> veclog.meta.Node.HistoryConflictsEntry
+	0,  // 1: veclog.meta.Collection.metric:type_name -> veclog.meta.Metric
+	1,  // 2: veclog.meta.Collection.vector_type:type_name -> veclog.meta.VectorType
+	5,  // 3: veclog.meta.Collection.attribute_declarations:type_name -> veclog.meta.AttributeDeclaration
+	9,  // 4: veclog.meta.Placement.groups:type_name -> veclog.meta.GroupPlacement
+	10, // 5: veclog.meta.Placement.shards:type_name -> veclog.meta.ShardPlacement
+	7,  // 6: veclog.meta.Placement.mirrors:type_name -> veclog.meta.Mirrors
+	14, // 7: veclog.meta.Placement.query_weights:type_name -> veclog.meta.Placement.QueryWeightsEntry
+	8,  // 8: veclog.meta.Mirrors.groups:type_name -> veclog.meta.MirrorGroup
+	11, // 9: veclog.meta.GroupPlacement.move:type_name -> veclog.meta.Move
+	11, // 10: veclog.meta.ShardPlacement.query_move:type_name -> veclog.meta.Move
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_meta_proto_init() }
@@ -1207,7 +1223,7 @@ func file_internal_cluster_rpc_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_meta_proto_rawDesc), len(file_internal_cluster_rpc_metapb_meta_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

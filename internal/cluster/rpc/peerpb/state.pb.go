@@ -32,8 +32,10 @@ type GroupState struct {
 	// Marks the tombstone of a replica that its group has removed.
 	Removed bool `protobuf:"varint,5,opt,name=removed,proto3" json:"removed,omitempty"`
 	// The record.Fence of the group. Both are unset before its first write fence. Feature version 5.
-	FenceEpoch    uint64 `protobuf:"varint,6,opt,name=fence_epoch,json=fenceEpoch,proto3" json:"fence_epoch,omitempty"`
-	FenceWriter   []byte `protobuf:"bytes,7,opt,name=fence_writer,json=fenceWriter,proto3" json:"fence_writer,omitempty"`
+	FenceEpoch  uint64 `protobuf:"varint,6,opt,name=fence_epoch,json=fenceEpoch,proto3" json:"fence_epoch,omitempty"`
+	FenceWriter []byte `protobuf:"bytes,7,opt,name=fence_writer,json=fenceWriter,proto3" json:"fence_writer,omitempty"`
+	// The latest branches that begin at or before the snapshot's index, the newest last. Feature version 6.
+	Branches      []*LogBranch `protobuf:"bytes,20,rep,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,75 @@ func (x *GroupState) GetFenceWriter() []byte {
 	return nil
 }
 
+func (x *GroupState) GetBranches() []*LogBranch {
+	if x != nil {
+		return x.Branches
+	}
+	return nil
+}
+
+// LogBranch is a run of entries with one branch ID.
+type LogBranch struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint32                 `protobuf:"fixed32,1,opt,name=id,proto3" json:"id,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The last position of each shard of the group before that entry.
+	StartPositions []uint64 `protobuf:"varint,3,rep,packed,name=start_positions,json=startPositions,proto3" json:"start_positions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LogBranch) Reset() {
+	*x = LogBranch{}
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogBranch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogBranch) ProtoMessage() {}
+
+func (x *LogBranch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogBranch.ProtoReflect.Descriptor instead.
+func (*LogBranch) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogBranch) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LogBranch) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *LogBranch) GetStartPositions() []uint64 {
+	if x != nil {
+		return x.StartPositions
+	}
+	return nil
+}
+
 type ShardState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard's last position at the snapshot's index.
@@ -130,7 +201,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +213,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +226,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ShardState) GetPosition() uint64 {
@@ -195,7 +266,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +278,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +291,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Membership) GetMembers() []*Member {
@@ -262,7 +333,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +345,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +358,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetReplicaId() uint64 {
@@ -325,7 +396,7 @@ type SyncCounter struct {
 
 func (x *SyncCounter) Reset() {
 	*x = SyncCounter{}
-	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +408,7 @@ func (x *SyncCounter) String() string {
 func (*SyncCounter) ProtoMessage() {}
 
 func (x *SyncCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +421,7 @@ func (x *SyncCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncCounter.ProtoReflect.Descriptor instead.
 func (*SyncCounter) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SyncCounter) GetStoreId() uint64 {
@@ -393,7 +464,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +476,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +489,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeState) GetFormatVersion() uint32 {
@@ -475,7 +546,7 @@ type DiskStart struct {
 
 func (x *DiskStart) Reset() {
 	*x = DiskStart{}
-	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +558,7 @@ func (x *DiskStart) String() string {
 func (*DiskStart) ProtoMessage() {}
 
 func (x *DiskStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +571,7 @@ func (x *DiskStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskStart.ProtoReflect.Descriptor instead.
 func (*DiskStart) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DiskStart) GetCounter() *SyncCounter {
@@ -521,7 +592,7 @@ var File_internal_cluster_rpc_peerpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/peerpb/state.proto\x12\x0eveclog.logpeer\"\xa1\x02\n" +
+	"'internal/cluster/rpc/peerpb/state.proto\x12\x0eveclog.logpeer\"\xd8\x02\n" +
 	"\n" +
 	"GroupState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
@@ -533,7 +604,13 @@ const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"\aremoved\x18\x05 \x01(\bR\aremoved\x12\x1f\n" +
 	"\vfence_epoch\x18\x06 \x01(\x04R\n" +
 	"fenceEpoch\x12!\n" +
-	"\ffence_writer\x18\a \x01(\fR\vfenceWriter\"l\n" +
+	"\ffence_writer\x18\a \x01(\fR\vfenceWriter\x125\n" +
+	"\bbranches\x18\x14 \x03(\v2\x19.veclog.logpeer.LogBranchR\bbranches\"e\n" +
+	"\tLogBranch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\aR\x02id\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12'\n" +
+	"\x0fstart_positions\x18\x03 \x03(\x04R\x0estartPositions\"l\n" +
 	"\n" +
 	"ShardState\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
@@ -590,37 +667,39 @@ func file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_peerpb_state_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_peerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cluster_rpc_peerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_cluster_rpc_peerpb_state_proto_goTypes = []any{
 	(*GroupState)(nil),  // 0: veclog.logpeer.GroupState
-	(*ShardState)(nil),  // 1: veclog.logpeer.ShardState
-	(*Membership)(nil),  // 2: veclog.logpeer.Membership
-	(*Member)(nil),      // 3: veclog.logpeer.Member
-	(*SyncCounter)(nil), // 4: veclog.logpeer.SyncCounter
-	(*NodeState)(nil),   // 5: veclog.logpeer.NodeState
-	(*DiskStart)(nil),   // 6: veclog.logpeer.DiskStart
-	nil,                 // 7: veclog.logpeer.NodeState.SyncCountersEntry
-	nil,                 // 8: veclog.logpeer.NodeState.UnconfirmedStartsEntry
-	nil,                 // 9: veclog.logpeer.NodeState.RevokedExclusionsEntry
-	nil,                 // 10: veclog.logpeer.NodeState.StoredExclusionsEntry
+	(*LogBranch)(nil),   // 1: veclog.logpeer.LogBranch
+	(*ShardState)(nil),  // 2: veclog.logpeer.ShardState
+	(*Membership)(nil),  // 3: veclog.logpeer.Membership
+	(*Member)(nil),      // 4: veclog.logpeer.Member
+	(*SyncCounter)(nil), // 5: veclog.logpeer.SyncCounter
+	(*NodeState)(nil),   // 6: veclog.logpeer.NodeState
+	(*DiskStart)(nil),   // 7: veclog.logpeer.DiskStart
+	nil,                 // 8: veclog.logpeer.NodeState.SyncCountersEntry
+	nil,                 // 9: veclog.logpeer.NodeState.UnconfirmedStartsEntry
+	nil,                 // 10: veclog.logpeer.NodeState.RevokedExclusionsEntry
+	nil,                 // 11: veclog.logpeer.NodeState.StoredExclusionsEntry
 }
 var file_internal_cluster_rpc_peerpb_state_proto_depIdxs = []int32{
-	2,  // 0: veclog.logpeer.GroupState.membership:type_name -> veclog.logpeer.Membership
-	1,  // 1: veclog.logpeer.GroupState.shards:type_name -> veclog.logpeer.ShardState
-	3,  // 2: veclog.logpeer.Membership.members:type_name -> veclog.logpeer.Member
-	4,  // 3: veclog.logpeer.SyncCounter.other_stores:type_name -> veclog.logpeer.SyncCounter
-	7,  // 4: veclog.logpeer.NodeState.sync_counters:type_name -> veclog.logpeer.NodeState.SyncCountersEntry
-	8,  // 5: veclog.logpeer.NodeState.unconfirmed_starts:type_name -> veclog.logpeer.NodeState.UnconfirmedStartsEntry
-	9,  // 6: veclog.logpeer.NodeState.revoked_exclusions:type_name -> veclog.logpeer.NodeState.RevokedExclusionsEntry
-	10, // 7: veclog.logpeer.NodeState.stored_exclusions:type_name -> veclog.logpeer.NodeState.StoredExclusionsEntry
-	4,  // 8: veclog.logpeer.DiskStart.counter:type_name -> veclog.logpeer.SyncCounter
-	4,  // 9: veclog.logpeer.NodeState.SyncCountersEntry.value:type_name -> veclog.logpeer.SyncCounter
-	6,  // 10: veclog.logpeer.NodeState.UnconfirmedStartsEntry.value:type_name -> veclog.logpeer.DiskStart
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: veclog.logpeer.GroupState.membership:type_name -> veclog.logpeer.Membership
+	2,  // 1: veclog.logpeer.GroupState.shards:type_name -> veclog.logpeer.ShardState
+	1,  // 2: veclog.logpeer.GroupState.branches:type_name -> veclog.logpeer.LogBranch
+	4,  // 3: veclog.logpeer.Membership.members:type_name -> veclog.logpeer.Member
+	5,  // 4: veclog.logpeer.SyncCounter.other_stores:type_name -> veclog.logpeer.SyncCounter
+	8,  // 5: veclog.logpeer.NodeState.sync_counters:type_name -> veclog.logpeer.NodeState.SyncCountersEntry
+	9,  // 6: veclog.logpeer.NodeState.unconfirmed_starts:type_name -> veclog.logpeer.NodeState.UnconfirmedStartsEntry
+	10, // 7: veclog.logpeer.NodeState.revoked_exclusions:type_name -> veclog.logpeer.NodeState.RevokedExclusionsEntry
+	11, // 8: veclog.logpeer.NodeState.stored_exclusions:type_name -> veclog.logpeer.NodeState.StoredExclusionsEntry
+	5,  // 9: veclog.logpeer.DiskStart.counter:type_name -> veclog.logpeer.SyncCounter
+	5,  // 10: veclog.logpeer.NodeState.SyncCountersEntry.value:type_name -> veclog.logpeer.SyncCounter
+	7,  // 11: veclog.logpeer.NodeState.UnconfirmedStartsEntry.value:type_name -> veclog.logpeer.DiskStart
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_peerpb_state_proto_init() }
@@ -634,7 +713,7 @@ func file_internal_cluster_rpc_peerpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_peerpb_state_proto_rawDesc), len(file_internal_cluster_rpc_peerpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
