@@ -1786,7 +1786,7 @@ func (*CompleteRestoreResponse) Descriptor() ([]byte, []int) {
 	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
 }
 
-// ImportRecord describes an import that runs or was interrupted, in up to 16 KiB.
+// ImportRecord describes an import that runs or was interrupted, in up to 1 KiB.
 type ImportRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ProducerId []byte                 `protobuf:"bytes,1,opt,name=producer_id,json=producerId,proto3" json:"producer_id,omitempty"`
@@ -1988,6 +1988,314 @@ func (x *RecordImportResponse) GetRecords() []*ImportRecord {
 	return nil
 }
 
+// ImportRun is a run of `veclog import` that has begun to write.
+type ImportRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. It names the run's checkpoint file.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Orders the runs of one history, from 1.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Hashes of the paths and contents of the run's inputs, without those that a later run has. At most 16,384.
+	Fingerprints  []uint64 `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRun) Reset() {
+	*x = ImportRun{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRun) ProtoMessage() {}
+
+func (x *ImportRun) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRun.ProtoReflect.Descriptor instead.
+func (*ImportRun) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ImportRun) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ImportRun) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ImportRun) GetFingerprints() []uint64 {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+// ImportHistory has the last run that has written from each input. Above 256 KiB it loses its earliest runs.
+// Its calls fail with UNIMPLEMENTED below feature version 6.
+type ImportHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order of sequence.
+	Runs          []*ImportRun `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportHistory) Reset() {
+	*x = ImportHistory{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportHistory) ProtoMessage() {}
+
+func (x *ImportHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportHistory.ProtoReflect.Descriptor instead.
+func (*ImportHistory) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ImportHistory) GetRuns() []*ImportRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+type GetImportHistoryRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	ExpectedId string                 `protobuf:"bytes,2,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// If the last run has this ID, the response has no runs.
+	KnownRunId    uint64 `protobuf:"fixed64,3,opt,name=known_run_id,json=knownRunId,proto3" json:"known_run_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetImportHistoryRequest) Reset() {
+	*x = GetImportHistoryRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetImportHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetImportHistoryRequest) ProtoMessage() {}
+
+func (x *GetImportHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetImportHistoryRequest.ProtoReflect.Descriptor instead.
+func (*GetImportHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *GetImportHistoryRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *GetImportHistoryRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
+func (x *GetImportHistoryRequest) GetKnownRunId() uint64 {
+	if x != nil {
+		return x.KnownRunId
+	}
+	return 0
+}
+
+type UpdateImportHistoryRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	ExpectedId string                 `protobuf:"bytes,2,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// Types that are valid to be assigned to Update:
+	//
+	//	*UpdateImportHistoryRequest_AddedRun
+	//	*UpdateImportHistoryRequest_Replacement
+	Update        isUpdateImportHistoryRequest_Update `protobuf_oneof:"update"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateImportHistoryRequest) Reset() {
+	*x = UpdateImportHistoryRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateImportHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateImportHistoryRequest) ProtoMessage() {}
+
+func (x *UpdateImportHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateImportHistoryRequest.ProtoReflect.Descriptor instead.
+func (*UpdateImportHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *UpdateImportHistoryRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *UpdateImportHistoryRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
+func (x *UpdateImportHistoryRequest) GetUpdate() isUpdateImportHistoryRequest_Update {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+func (x *UpdateImportHistoryRequest) GetAddedRun() *ImportRun {
+	if x != nil {
+		if x, ok := x.Update.(*UpdateImportHistoryRequest_AddedRun); ok {
+			return x.AddedRun
+		}
+	}
+	return nil
+}
+
+func (x *UpdateImportHistoryRequest) GetReplacement() *ImportHistory {
+	if x != nil {
+		if x, ok := x.Update.(*UpdateImportHistoryRequest_Replacement); ok {
+			return x.Replacement
+		}
+	}
+	return nil
+}
+
+type isUpdateImportHistoryRequest_Update interface {
+	isUpdateImportHistoryRequest_Update()
+}
+
+type UpdateImportHistoryRequest_AddedRun struct {
+	// The call fails with ALREADY_EXISTS if another run with one of its fingerprints has at least its sequence.
+	AddedRun *ImportRun `protobuf:"bytes,3,opt,name=added_run,json=addedRun,proto3,oneof"`
+}
+
+type UpdateImportHistoryRequest_Replacement struct {
+	// The history of a standby's source.
+	Replacement *ImportHistory `protobuf:"bytes,4,opt,name=replacement,proto3,oneof"`
+}
+
+func (*UpdateImportHistoryRequest_AddedRun) isUpdateImportHistoryRequest_Update() {}
+
+func (*UpdateImportHistoryRequest_Replacement) isUpdateImportHistoryRequest_Update() {}
+
+type UpdateImportHistoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateImportHistoryResponse) Reset() {
+	*x = UpdateImportHistoryResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateImportHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateImportHistoryResponse) ProtoMessage() {}
+
+func (x *UpdateImportHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateImportHistoryResponse.ProtoReflect.Descriptor instead.
+func (*UpdateImportHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+}
+
 type DrainNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2005,7 +2313,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2325,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2338,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -2071,7 +2379,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2391,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2404,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DrainNodeResponse) GetRemainingCount() uint32 {
@@ -2129,7 +2437,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2449,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2462,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Collection) GetName() string {
@@ -2263,7 +2571,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2583,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2596,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -2374,7 +2682,7 @@ type SetTombstoneRetentionRequest struct {
 
 func (x *SetTombstoneRetentionRequest) Reset() {
 	*x = SetTombstoneRetentionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2694,7 @@ func (x *SetTombstoneRetentionRequest) String() string {
 func (*SetTombstoneRetentionRequest) ProtoMessage() {}
 
 func (x *SetTombstoneRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2707,7 @@ func (x *SetTombstoneRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTombstoneRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetTombstoneRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetTombstoneRetentionRequest) GetCollection() string {
@@ -2431,7 +2739,7 @@ type ListCollectionsRequest struct {
 
 func (x *ListCollectionsRequest) Reset() {
 	*x = ListCollectionsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2751,7 @@ func (x *ListCollectionsRequest) String() string {
 func (*ListCollectionsRequest) ProtoMessage() {}
 
 func (x *ListCollectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2764,7 @@ func (x *ListCollectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListCollectionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
 }
 
 type ListCollectionsResponse struct {
@@ -2468,7 +2776,7 @@ type ListCollectionsResponse struct {
 
 func (x *ListCollectionsResponse) Reset() {
 	*x = ListCollectionsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2788,7 @@ func (x *ListCollectionsResponse) String() string {
 func (*ListCollectionsResponse) ProtoMessage() {}
 
 func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2801,7 @@ func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListCollectionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListCollectionsResponse) GetCollections() []*Collection {
@@ -2516,7 +2824,7 @@ type DescribeCollectionRequest struct {
 
 func (x *DescribeCollectionRequest) Reset() {
 	*x = DescribeCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2836,7 @@ func (x *DescribeCollectionRequest) String() string {
 func (*DescribeCollectionRequest) ProtoMessage() {}
 
 func (x *DescribeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2849,7 @@ func (x *DescribeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DescribeCollectionRequest) GetName() string {
@@ -2582,7 +2890,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2902,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2915,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -2646,7 +2954,7 @@ type DropCollectionResponse struct {
 
 func (x *DropCollectionResponse) Reset() {
 	*x = DropCollectionResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2966,7 @@ func (x *DropCollectionResponse) String() string {
 func (*DropCollectionResponse) ProtoMessage() {}
 
 func (x *DropCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2979,7 @@ func (x *DropCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionResponse.ProtoReflect.Descriptor instead.
 func (*DropCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
 }
 
 type BeginCallRequest struct {
@@ -2682,7 +2990,7 @@ type BeginCallRequest struct {
 
 func (x *BeginCallRequest) Reset() {
 	*x = BeginCallRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +3002,7 @@ func (x *BeginCallRequest) String() string {
 func (*BeginCallRequest) ProtoMessage() {}
 
 func (x *BeginCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +3015,7 @@ func (x *BeginCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginCallRequest.ProtoReflect.Descriptor instead.
 func (*BeginCallRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
 }
 
 type BeginCallResponse struct {
@@ -2719,7 +3027,7 @@ type BeginCallResponse struct {
 
 func (x *BeginCallResponse) Reset() {
 	*x = BeginCallResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +3039,7 @@ func (x *BeginCallResponse) String() string {
 func (*BeginCallResponse) ProtoMessage() {}
 
 func (x *BeginCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +3052,7 @@ func (x *BeginCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginCallResponse.ProtoReflect.Descriptor instead.
 func (*BeginCallResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BeginCallResponse) GetCallId() string {
@@ -2779,7 +3087,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +3099,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +3112,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Index) GetState() string {
@@ -2879,7 +3187,7 @@ type RecallMeasurement struct {
 
 func (x *RecallMeasurement) Reset() {
 	*x = RecallMeasurement{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +3199,7 @@ func (x *RecallMeasurement) String() string {
 func (*RecallMeasurement) ProtoMessage() {}
 
 func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +3212,7 @@ func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMeasurement.ProtoReflect.Descriptor instead.
 func (*RecallMeasurement) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RecallMeasurement) GetRecall() float64 {
@@ -2948,7 +3256,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3268,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3281,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CreateIndexRequest) GetCollection() string {
@@ -3006,7 +3314,7 @@ type DescribeIndexRequest struct {
 
 func (x *DescribeIndexRequest) Reset() {
 	*x = DescribeIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3326,7 @@ func (x *DescribeIndexRequest) String() string {
 func (*DescribeIndexRequest) ProtoMessage() {}
 
 func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3339,7 @@ func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeIndexRequest.ProtoReflect.Descriptor instead.
 func (*DescribeIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DescribeIndexRequest) GetCollection() string {
@@ -3053,7 +3361,7 @@ type Alias struct {
 
 func (x *Alias) Reset() {
 	*x = Alias{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3373,7 @@ func (x *Alias) String() string {
 func (*Alias) ProtoMessage() {}
 
 func (x *Alias) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3386,7 @@ func (x *Alias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alias.ProtoReflect.Descriptor instead.
 func (*Alias) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Alias) GetAlias() string {
@@ -3114,7 +3422,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3434,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3447,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -3171,7 +3479,7 @@ type ListAliasesRequest struct {
 
 func (x *ListAliasesRequest) Reset() {
 	*x = ListAliasesRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3491,7 @@ func (x *ListAliasesRequest) String() string {
 func (*ListAliasesRequest) ProtoMessage() {}
 
 func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3504,7 @@ func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAliasesRequest.ProtoReflect.Descriptor instead.
 func (*ListAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
 }
 
 type ListAliasesResponse struct {
@@ -3208,7 +3516,7 @@ type ListAliasesResponse struct {
 
 func (x *ListAliasesResponse) Reset() {
 	*x = ListAliasesResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3528,7 @@ func (x *ListAliasesResponse) String() string {
 func (*ListAliasesResponse) ProtoMessage() {}
 
 func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3541,7 @@ func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAliasesResponse.ProtoReflect.Descriptor instead.
 func (*ListAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListAliasesResponse) GetAliases() []*Alias {
@@ -3252,7 +3560,7 @@ type DeleteAliasRequest struct {
 
 func (x *DeleteAliasRequest) Reset() {
 	*x = DeleteAliasRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3572,7 @@ func (x *DeleteAliasRequest) String() string {
 func (*DeleteAliasRequest) ProtoMessage() {}
 
 func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3585,7 @@ func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAliasRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAliasRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DeleteAliasRequest) GetAlias() string {
@@ -3295,7 +3603,7 @@ type DeleteAliasResponse struct {
 
 func (x *DeleteAliasResponse) Reset() {
 	*x = DeleteAliasResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3615,7 @@ func (x *DeleteAliasResponse) String() string {
 func (*DeleteAliasResponse) ProtoMessage() {}
 
 func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3628,7 @@ func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAliasResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAliasResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
 }
 
 type DropIndexRequest struct {
@@ -3334,7 +3642,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3654,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3667,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DropIndexRequest) GetCollection() string {
@@ -3384,7 +3692,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3704,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3717,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
 }
 
 type TextIndex struct {
@@ -3429,7 +3737,7 @@ type TextIndex struct {
 
 func (x *TextIndex) Reset() {
 	*x = TextIndex{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3749,7 @@ func (x *TextIndex) String() string {
 func (*TextIndex) ProtoMessage() {}
 
 func (x *TextIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3762,7 @@ func (x *TextIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextIndex.ProtoReflect.Descriptor instead.
 func (*TextIndex) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *TextIndex) GetState() string {
@@ -3507,7 +3815,7 @@ type CreateTextIndexRequest struct {
 
 func (x *CreateTextIndexRequest) Reset() {
 	*x = CreateTextIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3827,7 @@ func (x *CreateTextIndexRequest) String() string {
 func (*CreateTextIndexRequest) ProtoMessage() {}
 
 func (x *CreateTextIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3840,7 @@ func (x *CreateTextIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTextIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateTextIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CreateTextIndexRequest) GetCollection() string {
@@ -3572,7 +3880,7 @@ type DescribeTextIndexRequest struct {
 
 func (x *DescribeTextIndexRequest) Reset() {
 	*x = DescribeTextIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3892,7 @@ func (x *DescribeTextIndexRequest) String() string {
 func (*DescribeTextIndexRequest) ProtoMessage() {}
 
 func (x *DescribeTextIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +3905,7 @@ func (x *DescribeTextIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTextIndexRequest.ProtoReflect.Descriptor instead.
 func (*DescribeTextIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DescribeTextIndexRequest) GetCollection() string {
@@ -3618,7 +3926,7 @@ type DropTextIndexRequest struct {
 
 func (x *DropTextIndexRequest) Reset() {
 	*x = DropTextIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3630,7 +3938,7 @@ func (x *DropTextIndexRequest) String() string {
 func (*DropTextIndexRequest) ProtoMessage() {}
 
 func (x *DropTextIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3643,7 +3951,7 @@ func (x *DropTextIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTextIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropTextIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *DropTextIndexRequest) GetCollection() string {
@@ -3668,7 +3976,7 @@ type DropTextIndexResponse struct {
 
 func (x *DropTextIndexResponse) Reset() {
 	*x = DropTextIndexResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3988,7 @@ func (x *DropTextIndexResponse) String() string {
 func (*DropTextIndexResponse) ProtoMessage() {}
 
 func (x *DropTextIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +4001,7 @@ func (x *DropTextIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTextIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropTextIndexResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
 }
 
 type Row struct {
@@ -3720,7 +4028,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +4040,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +4053,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Row) GetKey() string {
@@ -3818,7 +4126,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +4138,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3843,7 +4151,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Producer) GetId() []byte {
@@ -3891,7 +4199,7 @@ type GetWriteTicketRequest struct {
 
 func (x *GetWriteTicketRequest) Reset() {
 	*x = GetWriteTicketRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +4211,7 @@ func (x *GetWriteTicketRequest) String() string {
 func (*GetWriteTicketRequest) ProtoMessage() {}
 
 func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3916,7 +4224,7 @@ func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetWriteTicketRequest) GetCollection() string {
@@ -3935,7 +4243,7 @@ type GetWriteTicketResponse struct {
 
 func (x *GetWriteTicketResponse) Reset() {
 	*x = GetWriteTicketResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4255,7 @@ func (x *GetWriteTicketResponse) String() string {
 func (*GetWriteTicketResponse) ProtoMessage() {}
 
 func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4268,7 @@ func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketResponse.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetWriteTicketResponse) GetWriteTicket() *WriteTicket {
@@ -3986,7 +4294,7 @@ type WriteTicket struct {
 
 func (x *WriteTicket) Reset() {
 	*x = WriteTicket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4306,7 @@ func (x *WriteTicket) String() string {
 func (*WriteTicket) ProtoMessage() {}
 
 func (x *WriteTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4319,7 @@ func (x *WriteTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteTicket.ProtoReflect.Descriptor instead.
 func (*WriteTicket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *WriteTicket) GetValue() []byte {
@@ -4051,7 +4359,7 @@ type CloseProducerRequest struct {
 
 func (x *CloseProducerRequest) Reset() {
 	*x = CloseProducerRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4371,7 @@ func (x *CloseProducerRequest) String() string {
 func (*CloseProducerRequest) ProtoMessage() {}
 
 func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4384,7 @@ func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerRequest.ProtoReflect.Descriptor instead.
 func (*CloseProducerRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *CloseProducerRequest) GetCollection() string {
@@ -4115,7 +4423,7 @@ type CloseProducerResponse struct {
 
 func (x *CloseProducerResponse) Reset() {
 	*x = CloseProducerResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4435,7 @@ func (x *CloseProducerResponse) String() string {
 func (*CloseProducerResponse) ProtoMessage() {}
 
 func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4448,7 @@ func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerResponse.ProtoReflect.Descriptor instead.
 func (*CloseProducerResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
 }
 
 type InsertRequest struct {
@@ -4171,7 +4479,7 @@ type InsertRequest struct {
 
 func (x *InsertRequest) Reset() {
 	*x = InsertRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4491,7 @@ func (x *InsertRequest) String() string {
 func (*InsertRequest) ProtoMessage() {}
 
 func (x *InsertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4504,7 @@ func (x *InsertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertRequest.ProtoReflect.Descriptor instead.
 func (*InsertRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *InsertRequest) GetCollection() string {
@@ -4287,7 +4595,7 @@ type RowUpdate struct {
 
 func (x *RowUpdate) Reset() {
 	*x = RowUpdate{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4299,7 +4607,7 @@ func (x *RowUpdate) String() string {
 func (*RowUpdate) ProtoMessage() {}
 
 func (x *RowUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4312,7 +4620,7 @@ func (x *RowUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowUpdate.ProtoReflect.Descriptor instead.
 func (*RowUpdate) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RowUpdate) GetKey() string {
@@ -4371,7 +4679,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4383,7 +4691,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4396,7 +4704,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *UpdateRequest) GetCollection() string {
@@ -4474,7 +4782,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4486,7 +4794,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4499,7 +4807,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -4575,7 +4883,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4587,7 +4895,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4600,7 +4908,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -4633,7 +4941,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4645,7 +4953,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4658,7 +4966,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -4699,7 +5007,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4711,7 +5019,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4724,7 +5032,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
@@ -4750,7 +5058,7 @@ type StreamedWrite struct {
 
 func (x *StreamedWrite) Reset() {
 	*x = StreamedWrite{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4762,7 +5070,7 @@ func (x *StreamedWrite) String() string {
 func (*StreamedWrite) ProtoMessage() {}
 
 func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4775,7 +5083,7 @@ func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
 func (*StreamedWrite) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *StreamedWrite) GetId() uint64 {
@@ -4825,7 +5133,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +5145,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +5158,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *WriteStreamResponse) GetResults() []*StreamedResult {
@@ -4882,7 +5190,7 @@ type StreamedResult struct {
 
 func (x *StreamedResult) Reset() {
 	*x = StreamedResult{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +5202,7 @@ func (x *StreamedResult) String() string {
 func (*StreamedResult) ProtoMessage() {}
 
 func (x *StreamedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +5215,7 @@ func (x *StreamedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
 func (*StreamedResult) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *StreamedResult) GetId() uint64 {
@@ -5001,7 +5309,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5013,7 +5321,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5026,7 +5334,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -5211,7 +5519,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5223,7 +5531,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5236,7 +5544,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Hit) GetKey() string {
@@ -5312,7 +5620,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5324,7 +5632,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5337,7 +5645,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -5407,7 +5715,7 @@ type QueryNodeProfile struct {
 
 func (x *QueryNodeProfile) Reset() {
 	*x = QueryNodeProfile{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5419,7 +5727,7 @@ func (x *QueryNodeProfile) String() string {
 func (*QueryNodeProfile) ProtoMessage() {}
 
 func (x *QueryNodeProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5432,7 +5740,7 @@ func (x *QueryNodeProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryNodeProfile.ProtoReflect.Descriptor instead.
 func (*QueryNodeProfile) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *QueryNodeProfile) GetNode() string {
@@ -5528,7 +5836,7 @@ type BatchSearchRequest struct {
 
 func (x *BatchSearchRequest) Reset() {
 	*x = BatchSearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5540,7 +5848,7 @@ func (x *BatchSearchRequest) String() string {
 func (*BatchSearchRequest) ProtoMessage() {}
 
 func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5553,7 +5861,7 @@ func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchRequest.ProtoReflect.Descriptor instead.
 func (*BatchSearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *BatchSearchRequest) GetCollection() string {
@@ -5603,7 +5911,7 @@ type BatchSearchResponse struct {
 
 func (x *BatchSearchResponse) Reset() {
 	*x = BatchSearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5615,7 +5923,7 @@ func (x *BatchSearchResponse) String() string {
 func (*BatchSearchResponse) ProtoMessage() {}
 
 func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5628,7 +5936,7 @@ func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchResponse.ProtoReflect.Descriptor instead.
 func (*BatchSearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *BatchSearchResponse) GetResults() []*SearchResponse {
@@ -5661,7 +5969,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5673,7 +5981,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5686,7 +5994,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -5742,7 +6050,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5754,7 +6062,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5767,7 +6075,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -5814,7 +6122,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5826,7 +6134,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5839,7 +6147,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ScanRequest) GetCollection() string {
@@ -5948,7 +6256,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5960,7 +6268,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5973,7 +6281,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -6034,7 +6342,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6046,7 +6354,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6059,7 +6367,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ChangesRequest) GetCollection() string {
@@ -6169,7 +6477,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6181,7 +6489,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6194,7 +6502,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Change) GetKey() string {
@@ -6282,7 +6590,7 @@ type ChangesResponse struct {
 
 func (x *ChangesResponse) Reset() {
 	*x = ChangesResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6294,7 +6602,7 @@ func (x *ChangesResponse) String() string {
 func (*ChangesResponse) ProtoMessage() {}
 
 func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6307,7 +6615,7 @@ func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
 func (*ChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ChangesResponse) GetChanges() []*Change {
@@ -6381,7 +6689,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6393,7 +6701,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6406,7 +6714,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -6484,7 +6792,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6496,7 +6804,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6509,7 +6817,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -6544,7 +6852,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6556,7 +6864,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6569,7 +6877,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Facet) GetAttribute() string {
@@ -6600,7 +6908,7 @@ type FacetValue struct {
 
 func (x *FacetValue) Reset() {
 	*x = FacetValue{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6612,7 +6920,7 @@ func (x *FacetValue) String() string {
 func (*FacetValue) ProtoMessage() {}
 
 func (x *FacetValue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6625,7 +6933,7 @@ func (x *FacetValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
 func (*FacetValue) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *FacetValue) GetValue() *structpb.Value {
@@ -6663,7 +6971,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6675,7 +6983,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6688,7 +6996,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -6737,7 +7045,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6749,7 +7057,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6762,7 +7070,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -6788,7 +7096,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6800,7 +7108,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6813,7 +7121,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -6832,7 +7140,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6844,7 +7152,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6857,7 +7165,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -6876,7 +7184,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6888,7 +7196,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6901,7 +7209,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -6928,7 +7236,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6940,7 +7248,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6953,7 +7261,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -7014,7 +7322,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7026,7 +7334,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7039,7 +7347,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -7059,7 +7367,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7071,7 +7379,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7084,7 +7392,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -7111,7 +7419,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7123,7 +7431,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7136,7 +7444,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -7176,7 +7484,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7188,7 +7496,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7201,7 +7509,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -7270,7 +7578,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7282,7 +7590,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7295,7 +7603,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *GetStatusRequest) GetSelection() *StatusSelection {
@@ -7318,7 +7626,7 @@ type StatusSelection struct {
 
 func (x *StatusSelection) Reset() {
 	*x = StatusSelection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7330,7 +7638,7 @@ func (x *StatusSelection) String() string {
 func (*StatusSelection) ProtoMessage() {}
 
 func (x *StatusSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7343,7 +7651,7 @@ func (x *StatusSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusSelection.ProtoReflect.Descriptor instead.
 func (*StatusSelection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{107}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *StatusSelection) GetCollectionName() string {
@@ -7377,7 +7685,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7389,7 +7697,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7402,7 +7710,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{108}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -7462,7 +7770,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7474,7 +7782,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7487,7 +7795,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{109}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -7547,7 +7855,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7559,7 +7867,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7572,7 +7880,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{110}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -7684,7 +7992,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7696,7 +8004,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7709,7 +8017,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{111}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -7770,7 +8078,7 @@ type CallCounters struct {
 
 func (x *CallCounters) Reset() {
 	*x = CallCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7782,7 +8090,7 @@ func (x *CallCounters) String() string {
 func (*CallCounters) ProtoMessage() {}
 
 func (x *CallCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7795,7 +8103,7 @@ func (x *CallCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallCounters.ProtoReflect.Descriptor instead.
 func (*CallCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{112}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *CallCounters) GetMethod() string {
@@ -7862,7 +8170,7 @@ type ErrorCounter struct {
 
 func (x *ErrorCounter) Reset() {
 	*x = ErrorCounter{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7874,7 +8182,7 @@ func (x *ErrorCounter) String() string {
 func (*ErrorCounter) ProtoMessage() {}
 
 func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7887,7 +8195,7 @@ func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorCounter.ProtoReflect.Descriptor instead.
 func (*ErrorCounter) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{113}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *ErrorCounter) GetCode() string {
@@ -7929,7 +8237,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7941,7 +8249,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7954,7 +8262,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{114}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -7988,7 +8296,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8000,7 +8308,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8013,7 +8321,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{115}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -8090,7 +8398,7 @@ type CollectionSummary struct {
 
 func (x *CollectionSummary) Reset() {
 	*x = CollectionSummary{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8102,7 +8410,7 @@ func (x *CollectionSummary) String() string {
 func (*CollectionSummary) ProtoMessage() {}
 
 func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8115,7 +8423,7 @@ func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSummary.ProtoReflect.Descriptor instead.
 func (*CollectionSummary) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{116}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *CollectionSummary) GetState() string {
@@ -8208,7 +8516,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[117]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8220,7 +8528,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[117]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8233,7 +8541,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{117}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *ShardMap) GetStates() []uint32 {
@@ -8271,7 +8579,7 @@ type ShardDetail struct {
 
 func (x *ShardDetail) Reset() {
 	*x = ShardDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[118]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8283,7 +8591,7 @@ func (x *ShardDetail) String() string {
 func (*ShardDetail) ProtoMessage() {}
 
 func (x *ShardDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[118]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8296,7 +8604,7 @@ func (x *ShardDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDetail.ProtoReflect.Descriptor instead.
 func (*ShardDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{118}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *ShardDetail) GetStatus() *ShardStatus {
@@ -8345,7 +8653,7 @@ type ShardReplica struct {
 
 func (x *ShardReplica) Reset() {
 	*x = ShardReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[119]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8357,7 +8665,7 @@ func (x *ShardReplica) String() string {
 func (*ShardReplica) ProtoMessage() {}
 
 func (x *ShardReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[119]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8370,7 +8678,7 @@ func (x *ShardReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
 func (*ShardReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{119}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *ShardReplica) GetNode() string {
@@ -8441,7 +8749,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[120]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8453,7 +8761,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[120]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8466,7 +8774,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{120}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -8574,7 +8882,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[121]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8586,7 +8894,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[121]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8599,7 +8907,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{121}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -8823,7 +9131,31 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x14RecordImportResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x1b\n" +
 	"\tis_stored\x18\x02 \x01(\bR\bisStored\x121\n" +
-	"\arecords\x18\x03 \x03(\v2\x17.veclog.v1.ImportRecordR\arecords\"~\n" +
+	"\arecords\x18\x03 \x03(\v2\x17.veclog.v1.ImportRecordR\arecords\"[\n" +
+	"\tImportRun\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\"\n" +
+	"\ffingerprints\x18\x03 \x03(\x06R\ffingerprints\"9\n" +
+	"\rImportHistory\x12(\n" +
+	"\x04runs\x18\x01 \x03(\v2\x14.veclog.v1.ImportRunR\x04runs\"|\n" +
+	"\x17GetImportHistoryRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x1f\n" +
+	"\vexpected_id\x18\x02 \x01(\tR\n" +
+	"expectedId\x12 \n" +
+	"\fknown_run_id\x18\x03 \x01(\x06R\n" +
+	"knownRunId\"\xda\x01\n" +
+	"\x1aUpdateImportHistoryRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x1f\n" +
+	"\vexpected_id\x18\x02 \x01(\tR\n" +
+	"expectedId\x123\n" +
+	"\tadded_run\x18\x03 \x01(\v2\x14.veclog.v1.ImportRunH\x00R\baddedRun\x12<\n" +
+	"\vreplacement\x18\x04 \x01(\v2\x18.veclog.v1.ImportHistoryH\x00R\vreplacementB\b\n" +
+	"\x06update\"\x1d\n" +
+	"\x1bUpdateImportHistoryResponse\"~\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x1f\n" +
@@ -9477,7 +9809,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\tR\bposition\x129\n" +
 	"\fwrite_ticket\x18\x06 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\x12(\n" +
-	"\x10is_fence_missing\x18\a \x01(\bR\x0eisFenceMissing2\xeb\x1d\n" +
+	"\x10is_fence_missing\x18\a \x01(\bR\x0eisFenceMissing2\xa3\x1f\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12F\n" +
 	"\tBeginCall\x12\x1b.veclog.v1.BeginCallRequest\x1a\x1c.veclog.v1.BeginCallResponse\x12X\n" +
@@ -9526,7 +9858,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x12WriteRestoreObject\x12$.veclog.v1.WriteRestoreObjectRequest\x1a%.veclog.v1.WriteRestoreObjectResponse(\x01\x12a\n" +
 	"\x12CommitRestoreShard\x12$.veclog.v1.CommitRestoreShardRequest\x1a%.veclog.v1.CommitRestoreShardResponse\x12X\n" +
 	"\x0fCompleteRestore\x12!.veclog.v1.CompleteRestoreRequest\x1a\".veclog.v1.CompleteRestoreResponse\x12O\n" +
-	"\fRecordImport\x12\x1e.veclog.v1.RecordImportRequest\x1a\x1f.veclog.v1.RecordImportResponse\x12G\n" +
+	"\fRecordImport\x12\x1e.veclog.v1.RecordImportRequest\x1a\x1f.veclog.v1.RecordImportResponse\x12P\n" +
+	"\x10GetImportHistory\x12\".veclog.v1.GetImportHistoryRequest\x1a\x18.veclog.v1.ImportHistory\x12d\n" +
+	"\x13UpdateImportHistory\x12%.veclog.v1.UpdateImportHistoryRequest\x1a&.veclog.v1.UpdateImportHistoryResponse\x12G\n" +
 	"\rSetWriteState\x12\x1f.veclog.v1.SetWriteStateRequest\x1a\x15.veclog.v1.WriteState\x12_\n" +
 	"\x16RecordMirrorCheckpoint\x12(.veclog.v1.RecordMirrorCheckpointRequest\x1a\x1b.veclog.v1.MirrorCheckpointB1Z/github.com/gunnarsen-visual/veclog/api/veclogv1b\x06proto3"
 
@@ -9542,7 +9876,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 126)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 131)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*WriteState)(nil),                    // 0: veclog.v1.WriteState
 	(*SetWriteStateRequest)(nil),          // 1: veclog.v1.SetWriteStateRequest
@@ -9577,288 +9911,300 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*ImportRecord)(nil),                  // 30: veclog.v1.ImportRecord
 	(*RecordImportRequest)(nil),           // 31: veclog.v1.RecordImportRequest
 	(*RecordImportResponse)(nil),          // 32: veclog.v1.RecordImportResponse
-	(*DrainNodeRequest)(nil),              // 33: veclog.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),             // 34: veclog.v1.DrainNodeResponse
-	(*Collection)(nil),                    // 35: veclog.v1.Collection
-	(*CreateCollectionRequest)(nil),       // 36: veclog.v1.CreateCollectionRequest
-	(*SetTombstoneRetentionRequest)(nil),  // 37: veclog.v1.SetTombstoneRetentionRequest
-	(*ListCollectionsRequest)(nil),        // 38: veclog.v1.ListCollectionsRequest
-	(*ListCollectionsResponse)(nil),       // 39: veclog.v1.ListCollectionsResponse
-	(*DescribeCollectionRequest)(nil),     // 40: veclog.v1.DescribeCollectionRequest
-	(*DropCollectionRequest)(nil),         // 41: veclog.v1.DropCollectionRequest
-	(*DropCollectionResponse)(nil),        // 42: veclog.v1.DropCollectionResponse
-	(*BeginCallRequest)(nil),              // 43: veclog.v1.BeginCallRequest
-	(*BeginCallResponse)(nil),             // 44: veclog.v1.BeginCallResponse
-	(*Index)(nil),                         // 45: veclog.v1.Index
-	(*RecallMeasurement)(nil),             // 46: veclog.v1.RecallMeasurement
-	(*CreateIndexRequest)(nil),            // 47: veclog.v1.CreateIndexRequest
-	(*DescribeIndexRequest)(nil),          // 48: veclog.v1.DescribeIndexRequest
-	(*Alias)(nil),                         // 49: veclog.v1.Alias
-	(*SetAliasRequest)(nil),               // 50: veclog.v1.SetAliasRequest
-	(*ListAliasesRequest)(nil),            // 51: veclog.v1.ListAliasesRequest
-	(*ListAliasesResponse)(nil),           // 52: veclog.v1.ListAliasesResponse
-	(*DeleteAliasRequest)(nil),            // 53: veclog.v1.DeleteAliasRequest
-	(*DeleteAliasResponse)(nil),           // 54: veclog.v1.DeleteAliasResponse
-	(*DropIndexRequest)(nil),              // 55: veclog.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),             // 56: veclog.v1.DropIndexResponse
-	(*TextIndex)(nil),                     // 57: veclog.v1.TextIndex
-	(*CreateTextIndexRequest)(nil),        // 58: veclog.v1.CreateTextIndexRequest
-	(*DescribeTextIndexRequest)(nil),      // 59: veclog.v1.DescribeTextIndexRequest
-	(*DropTextIndexRequest)(nil),          // 60: veclog.v1.DropTextIndexRequest
-	(*DropTextIndexResponse)(nil),         // 61: veclog.v1.DropTextIndexResponse
-	(*Row)(nil),                           // 62: veclog.v1.Row
-	(*Producer)(nil),                      // 63: veclog.v1.Producer
-	(*GetWriteTicketRequest)(nil),         // 64: veclog.v1.GetWriteTicketRequest
-	(*GetWriteTicketResponse)(nil),        // 65: veclog.v1.GetWriteTicketResponse
-	(*WriteTicket)(nil),                   // 66: veclog.v1.WriteTicket
-	(*CloseProducerRequest)(nil),          // 67: veclog.v1.CloseProducerRequest
-	(*CloseProducerResponse)(nil),         // 68: veclog.v1.CloseProducerResponse
-	(*InsertRequest)(nil),                 // 69: veclog.v1.InsertRequest
-	(*RowUpdate)(nil),                     // 70: veclog.v1.RowUpdate
-	(*UpdateRequest)(nil),                 // 71: veclog.v1.UpdateRequest
-	(*DeleteRequest)(nil),                 // 72: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),                 // 73: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),                 // 74: veclog.v1.WriteResponse
-	(*WriteStreamRequest)(nil),            // 75: veclog.v1.WriteStreamRequest
-	(*StreamedWrite)(nil),                 // 76: veclog.v1.StreamedWrite
-	(*WriteStreamResponse)(nil),           // 77: veclog.v1.WriteStreamResponse
-	(*StreamedResult)(nil),                // 78: veclog.v1.StreamedResult
-	(*SearchRequest)(nil),                 // 79: veclog.v1.SearchRequest
-	(*Hit)(nil),                           // 80: veclog.v1.Hit
-	(*SearchResponse)(nil),                // 81: veclog.v1.SearchResponse
-	(*QueryNodeProfile)(nil),              // 82: veclog.v1.QueryNodeProfile
-	(*BatchSearchRequest)(nil),            // 83: veclog.v1.BatchSearchRequest
-	(*BatchSearchResponse)(nil),           // 84: veclog.v1.BatchSearchResponse
-	(*GetRequest)(nil),                    // 85: veclog.v1.GetRequest
-	(*GetResponse)(nil),                   // 86: veclog.v1.GetResponse
-	(*ScanRequest)(nil),                   // 87: veclog.v1.ScanRequest
-	(*ScanResponse)(nil),                  // 88: veclog.v1.ScanResponse
-	(*ChangesRequest)(nil),                // 89: veclog.v1.ChangesRequest
-	(*Change)(nil),                        // 90: veclog.v1.Change
-	(*ChangesResponse)(nil),               // 91: veclog.v1.ChangesResponse
-	(*CountRequest)(nil),                  // 92: veclog.v1.CountRequest
-	(*CountResponse)(nil),                 // 93: veclog.v1.CountResponse
-	(*Facet)(nil),                         // 94: veclog.v1.Facet
-	(*FacetValue)(nil),                    // 95: veclog.v1.FacetValue
-	(*ExportShardRequest)(nil),            // 96: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),           // 97: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),                  // 98: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),                 // 99: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),             // 100: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                         // 101: veclog.v1.Shard
-	(*ListShardsResponse)(nil),            // 102: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),                // 103: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),               // 104: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                    // 105: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),              // 106: veclog.v1.GetStatusRequest
-	(*StatusSelection)(nil),               // 107: veclog.v1.StatusSelection
-	(*GetStatusResponse)(nil),             // 108: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                       // 109: veclog.v1.Problem
-	(*NodeStatus)(nil),                    // 110: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),               // 111: veclog.v1.GatewayCounters
-	(*CallCounters)(nil),                  // 112: veclog.v1.CallCounters
-	(*ErrorCounter)(nil),                  // 113: veclog.v1.ErrorCounter
-	(*LatencyBucket)(nil),                 // 114: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),              // 115: veclog.v1.CollectionStatus
-	(*CollectionSummary)(nil),             // 116: veclog.v1.CollectionSummary
-	(*ShardMap)(nil),                      // 117: veclog.v1.ShardMap
-	(*ShardDetail)(nil),                   // 118: veclog.v1.ShardDetail
-	(*ShardReplica)(nil),                  // 119: veclog.v1.ShardReplica
-	(*ShardStatus)(nil),                   // 120: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),                   // 121: veclog.v1.ErrorDetail
-	nil,                                   // 122: veclog.v1.ImportRecord.AttributeTypesEntry
-	nil,                                   // 123: veclog.v1.Collection.AttributeTypesEntry
-	nil,                                   // 124: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	nil,                                   // 125: veclog.v1.Index.RecallByKindEntry
-	(*timestamppb.Timestamp)(nil),         // 126: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),           // 127: google.protobuf.Duration
-	(*structpb.Struct)(nil),               // 128: google.protobuf.Struct
-	(*structpb.Value)(nil),                // 129: google.protobuf.Value
+	(*ImportRun)(nil),                     // 33: veclog.v1.ImportRun
+	(*ImportHistory)(nil),                 // 34: veclog.v1.ImportHistory
+	(*GetImportHistoryRequest)(nil),       // 35: veclog.v1.GetImportHistoryRequest
+	(*UpdateImportHistoryRequest)(nil),    // 36: veclog.v1.UpdateImportHistoryRequest
+	(*UpdateImportHistoryResponse)(nil),   // 37: veclog.v1.UpdateImportHistoryResponse
+	(*DrainNodeRequest)(nil),              // 38: veclog.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),             // 39: veclog.v1.DrainNodeResponse
+	(*Collection)(nil),                    // 40: veclog.v1.Collection
+	(*CreateCollectionRequest)(nil),       // 41: veclog.v1.CreateCollectionRequest
+	(*SetTombstoneRetentionRequest)(nil),  // 42: veclog.v1.SetTombstoneRetentionRequest
+	(*ListCollectionsRequest)(nil),        // 43: veclog.v1.ListCollectionsRequest
+	(*ListCollectionsResponse)(nil),       // 44: veclog.v1.ListCollectionsResponse
+	(*DescribeCollectionRequest)(nil),     // 45: veclog.v1.DescribeCollectionRequest
+	(*DropCollectionRequest)(nil),         // 46: veclog.v1.DropCollectionRequest
+	(*DropCollectionResponse)(nil),        // 47: veclog.v1.DropCollectionResponse
+	(*BeginCallRequest)(nil),              // 48: veclog.v1.BeginCallRequest
+	(*BeginCallResponse)(nil),             // 49: veclog.v1.BeginCallResponse
+	(*Index)(nil),                         // 50: veclog.v1.Index
+	(*RecallMeasurement)(nil),             // 51: veclog.v1.RecallMeasurement
+	(*CreateIndexRequest)(nil),            // 52: veclog.v1.CreateIndexRequest
+	(*DescribeIndexRequest)(nil),          // 53: veclog.v1.DescribeIndexRequest
+	(*Alias)(nil),                         // 54: veclog.v1.Alias
+	(*SetAliasRequest)(nil),               // 55: veclog.v1.SetAliasRequest
+	(*ListAliasesRequest)(nil),            // 56: veclog.v1.ListAliasesRequest
+	(*ListAliasesResponse)(nil),           // 57: veclog.v1.ListAliasesResponse
+	(*DeleteAliasRequest)(nil),            // 58: veclog.v1.DeleteAliasRequest
+	(*DeleteAliasResponse)(nil),           // 59: veclog.v1.DeleteAliasResponse
+	(*DropIndexRequest)(nil),              // 60: veclog.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),             // 61: veclog.v1.DropIndexResponse
+	(*TextIndex)(nil),                     // 62: veclog.v1.TextIndex
+	(*CreateTextIndexRequest)(nil),        // 63: veclog.v1.CreateTextIndexRequest
+	(*DescribeTextIndexRequest)(nil),      // 64: veclog.v1.DescribeTextIndexRequest
+	(*DropTextIndexRequest)(nil),          // 65: veclog.v1.DropTextIndexRequest
+	(*DropTextIndexResponse)(nil),         // 66: veclog.v1.DropTextIndexResponse
+	(*Row)(nil),                           // 67: veclog.v1.Row
+	(*Producer)(nil),                      // 68: veclog.v1.Producer
+	(*GetWriteTicketRequest)(nil),         // 69: veclog.v1.GetWriteTicketRequest
+	(*GetWriteTicketResponse)(nil),        // 70: veclog.v1.GetWriteTicketResponse
+	(*WriteTicket)(nil),                   // 71: veclog.v1.WriteTicket
+	(*CloseProducerRequest)(nil),          // 72: veclog.v1.CloseProducerRequest
+	(*CloseProducerResponse)(nil),         // 73: veclog.v1.CloseProducerResponse
+	(*InsertRequest)(nil),                 // 74: veclog.v1.InsertRequest
+	(*RowUpdate)(nil),                     // 75: veclog.v1.RowUpdate
+	(*UpdateRequest)(nil),                 // 76: veclog.v1.UpdateRequest
+	(*DeleteRequest)(nil),                 // 77: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),                 // 78: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),                 // 79: veclog.v1.WriteResponse
+	(*WriteStreamRequest)(nil),            // 80: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),                 // 81: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),           // 82: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),                // 83: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),                 // 84: veclog.v1.SearchRequest
+	(*Hit)(nil),                           // 85: veclog.v1.Hit
+	(*SearchResponse)(nil),                // 86: veclog.v1.SearchResponse
+	(*QueryNodeProfile)(nil),              // 87: veclog.v1.QueryNodeProfile
+	(*BatchSearchRequest)(nil),            // 88: veclog.v1.BatchSearchRequest
+	(*BatchSearchResponse)(nil),           // 89: veclog.v1.BatchSearchResponse
+	(*GetRequest)(nil),                    // 90: veclog.v1.GetRequest
+	(*GetResponse)(nil),                   // 91: veclog.v1.GetResponse
+	(*ScanRequest)(nil),                   // 92: veclog.v1.ScanRequest
+	(*ScanResponse)(nil),                  // 93: veclog.v1.ScanResponse
+	(*ChangesRequest)(nil),                // 94: veclog.v1.ChangesRequest
+	(*Change)(nil),                        // 95: veclog.v1.Change
+	(*ChangesResponse)(nil),               // 96: veclog.v1.ChangesResponse
+	(*CountRequest)(nil),                  // 97: veclog.v1.CountRequest
+	(*CountResponse)(nil),                 // 98: veclog.v1.CountResponse
+	(*Facet)(nil),                         // 99: veclog.v1.Facet
+	(*FacetValue)(nil),                    // 100: veclog.v1.FacetValue
+	(*ExportShardRequest)(nil),            // 101: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),           // 102: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),                  // 103: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),                 // 104: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),             // 105: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                         // 106: veclog.v1.Shard
+	(*ListShardsResponse)(nil),            // 107: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),                // 108: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),               // 109: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                    // 110: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),              // 111: veclog.v1.GetStatusRequest
+	(*StatusSelection)(nil),               // 112: veclog.v1.StatusSelection
+	(*GetStatusResponse)(nil),             // 113: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                       // 114: veclog.v1.Problem
+	(*NodeStatus)(nil),                    // 115: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),               // 116: veclog.v1.GatewayCounters
+	(*CallCounters)(nil),                  // 117: veclog.v1.CallCounters
+	(*ErrorCounter)(nil),                  // 118: veclog.v1.ErrorCounter
+	(*LatencyBucket)(nil),                 // 119: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),              // 120: veclog.v1.CollectionStatus
+	(*CollectionSummary)(nil),             // 121: veclog.v1.CollectionSummary
+	(*ShardMap)(nil),                      // 122: veclog.v1.ShardMap
+	(*ShardDetail)(nil),                   // 123: veclog.v1.ShardDetail
+	(*ShardReplica)(nil),                  // 124: veclog.v1.ShardReplica
+	(*ShardStatus)(nil),                   // 125: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),                   // 126: veclog.v1.ErrorDetail
+	nil,                                   // 127: veclog.v1.ImportRecord.AttributeTypesEntry
+	nil,                                   // 128: veclog.v1.Collection.AttributeTypesEntry
+	nil,                                   // 129: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	nil,                                   // 130: veclog.v1.Index.RecallByKindEntry
+	(*timestamppb.Timestamp)(nil),         // 131: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),           // 132: google.protobuf.Duration
+	(*structpb.Struct)(nil),               // 133: google.protobuf.Struct
+	(*structpb.Value)(nil),                // 134: google.protobuf.Value
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
 	2,   // 0: veclog.v1.RecordMirrorCheckpointRequest.checkpoint:type_name -> veclog.v1.MirrorCheckpoint
-	126, // 1: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	126, // 2: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	127, // 3: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	127, // 4: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	127, // 5: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	131, // 1: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	131, // 2: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	132, // 3: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	132, // 4: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	132, // 5: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
 	4,   // 6: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
 	6,   // 7: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
 	6,   // 8: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
-	35,  // 9: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	122, // 10: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
+	40,  // 9: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
+	127, // 10: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
 	30,  // 11: veclog.v1.RecordImportRequest.record:type_name -> veclog.v1.ImportRecord
 	30,  // 12: veclog.v1.RecordImportResponse.records:type_name -> veclog.v1.ImportRecord
-	127, // 13: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	123, // 14: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
-	0,   // 15: veclog.v1.Collection.write_state:type_name -> veclog.v1.WriteState
-	127, // 16: veclog.v1.Collection.tombstone_retention:type_name -> google.protobuf.Duration
-	127, // 17: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	124, // 18: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	127, // 19: veclog.v1.CreateCollectionRequest.tombstone_retention:type_name -> google.protobuf.Duration
-	127, // 20: veclog.v1.SetTombstoneRetentionRequest.retention:type_name -> google.protobuf.Duration
-	35,  // 21: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	125, // 22: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
-	49,  // 23: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	128, // 24: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	128, // 25: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
-	66,  // 26: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
-	62,  // 27: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	63,  // 28: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	66,  // 29: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	128, // 30: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	128, // 31: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
-	70,  // 32: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
-	63,  // 33: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
-	66,  // 34: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	63,  // 35: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	66,  // 36: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	73,  // 37: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	76,  // 38: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	78,  // 39: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	74,  // 40: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	121, // 41: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	128, // 42: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	128, // 43: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	80,  // 44: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	82,  // 45: veclog.v1.SearchResponse.profile:type_name -> veclog.v1.QueryNodeProfile
-	79,  // 46: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
-	81,  // 47: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
-	62,  // 48: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	62,  // 49: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
-	127, // 50: veclog.v1.ChangesRequest.wait:type_name -> google.protobuf.Duration
-	128, // 51: veclog.v1.Change.attributes:type_name -> google.protobuf.Struct
-	128, // 52: veclog.v1.Change.exact_integers:type_name -> google.protobuf.Struct
-	90,  // 53: veclog.v1.ChangesResponse.changes:type_name -> veclog.v1.Change
-	94,  // 54: veclog.v1.CountResponse.facets:type_name -> veclog.v1.Facet
-	95,  // 55: veclog.v1.Facet.values:type_name -> veclog.v1.FacetValue
-	129, // 56: veclog.v1.FacetValue.value:type_name -> google.protobuf.Value
-	62,  // 57: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	101, // 58: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	120, // 59: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	105, // 60: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	107, // 61: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
-	110, // 62: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	115, // 63: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	109, // 64: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	111, // 65: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	114, // 66: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	114, // 67: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	112, // 68: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
-	113, // 69: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
-	35,  // 70: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	120, // 71: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	116, // 72: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
-	45,  // 73: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
-	117, // 74: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
-	118, // 75: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
-	120, // 76: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
-	119, // 77: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
-	66,  // 78: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
-	46,  // 79: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
-	36,  // 80: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	43,  // 81: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
-	38,  // 82: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	40,  // 83: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	41,  // 84: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	37,  // 85: veclog.v1.Veclog.SetTombstoneRetention:input_type -> veclog.v1.SetTombstoneRetentionRequest
-	50,  // 86: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	51,  // 87: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	53,  // 88: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	69,  // 89: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	71,  // 90: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	72,  // 91: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	75,  // 92: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	64,  // 93: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
-	67,  // 94: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	79,  // 95: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	83,  // 96: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
-	85,  // 97: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	87,  // 98: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	92,  // 99: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	89,  // 100: veclog.v1.Veclog.Changes:input_type -> veclog.v1.ChangesRequest
-	96,  // 101: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	98,  // 102: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	47,  // 103: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	48,  // 104: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	55,  // 105: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	58,  // 106: veclog.v1.Veclog.CreateTextIndex:input_type -> veclog.v1.CreateTextIndexRequest
-	59,  // 107: veclog.v1.Veclog.DescribeTextIndex:input_type -> veclog.v1.DescribeTextIndexRequest
-	60,  // 108: veclog.v1.Veclog.DropTextIndex:input_type -> veclog.v1.DropTextIndexRequest
-	100, // 109: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	103, // 110: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	106, // 111: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	33,  // 112: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	5,   // 113: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	7,   // 114: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	9,   // 115: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	11,  // 116: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	13,  // 117: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	14,  // 118: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	16,  // 119: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	18,  // 120: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
-	20,  // 121: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	22,  // 122: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	24,  // 123: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	26,  // 124: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	28,  // 125: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	31,  // 126: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
-	1,   // 127: veclog.v1.Veclog.SetWriteState:input_type -> veclog.v1.SetWriteStateRequest
-	3,   // 128: veclog.v1.Veclog.RecordMirrorCheckpoint:input_type -> veclog.v1.RecordMirrorCheckpointRequest
-	35,  // 129: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	44,  // 130: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
-	39,  // 131: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	35,  // 132: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	42,  // 133: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	35,  // 134: veclog.v1.Veclog.SetTombstoneRetention:output_type -> veclog.v1.Collection
-	49,  // 135: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	52,  // 136: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	54,  // 137: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	74,  // 138: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	74,  // 139: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	74,  // 140: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	77,  // 141: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	65,  // 142: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
-	68,  // 143: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	81,  // 144: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	84,  // 145: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
-	86,  // 146: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	88,  // 147: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	93,  // 148: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	91,  // 149: veclog.v1.Veclog.Changes:output_type -> veclog.v1.ChangesResponse
-	97,  // 150: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	99,  // 151: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	45,  // 152: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	45,  // 153: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	56,  // 154: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	57,  // 155: veclog.v1.Veclog.CreateTextIndex:output_type -> veclog.v1.TextIndex
-	57,  // 156: veclog.v1.Veclog.DescribeTextIndex:output_type -> veclog.v1.TextIndex
-	61,  // 157: veclog.v1.Veclog.DropTextIndex:output_type -> veclog.v1.DropTextIndexResponse
-	102, // 158: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	104, // 159: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	108, // 160: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	34,  // 161: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	4,   // 162: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	8,   // 163: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	10,  // 164: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	12,  // 165: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	15,  // 166: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	15,  // 167: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	17,  // 168: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	19,  // 169: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
-	21,  // 170: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	23,  // 171: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	25,  // 172: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	27,  // 173: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	29,  // 174: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	32,  // 175: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
-	0,   // 176: veclog.v1.Veclog.SetWriteState:output_type -> veclog.v1.WriteState
-	2,   // 177: veclog.v1.Veclog.RecordMirrorCheckpoint:output_type -> veclog.v1.MirrorCheckpoint
-	129, // [129:178] is the sub-list for method output_type
-	80,  // [80:129] is the sub-list for method input_type
-	80,  // [80:80] is the sub-list for extension type_name
-	80,  // [80:80] is the sub-list for extension extendee
-	0,   // [0:80] is the sub-list for field type_name
+	33,  // 13: veclog.v1.ImportHistory.runs:type_name -> veclog.v1.ImportRun
+	33,  // 14: veclog.v1.UpdateImportHistoryRequest.added_run:type_name -> veclog.v1.ImportRun
+	34,  // 15: veclog.v1.UpdateImportHistoryRequest.replacement:type_name -> veclog.v1.ImportHistory
+	132, // 16: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	128, // 17: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
+	0,   // 18: veclog.v1.Collection.write_state:type_name -> veclog.v1.WriteState
+	132, // 19: veclog.v1.Collection.tombstone_retention:type_name -> google.protobuf.Duration
+	132, // 20: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	129, // 21: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	132, // 22: veclog.v1.CreateCollectionRequest.tombstone_retention:type_name -> google.protobuf.Duration
+	132, // 23: veclog.v1.SetTombstoneRetentionRequest.retention:type_name -> google.protobuf.Duration
+	40,  // 24: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
+	130, // 25: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
+	54,  // 26: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
+	133, // 27: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	133, // 28: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	71,  // 29: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
+	67,  // 30: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	68,  // 31: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	71,  // 32: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	133, // 33: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	133, // 34: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	75,  // 35: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
+	68,  // 36: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
+	71,  // 37: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	68,  // 38: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	71,  // 39: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	78,  // 40: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	81,  // 41: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	83,  // 42: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	79,  // 43: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	126, // 44: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	133, // 45: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	133, // 46: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	85,  // 47: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	87,  // 48: veclog.v1.SearchResponse.profile:type_name -> veclog.v1.QueryNodeProfile
+	84,  // 49: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
+	86,  // 50: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
+	67,  // 51: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	67,  // 52: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
+	132, // 53: veclog.v1.ChangesRequest.wait:type_name -> google.protobuf.Duration
+	133, // 54: veclog.v1.Change.attributes:type_name -> google.protobuf.Struct
+	133, // 55: veclog.v1.Change.exact_integers:type_name -> google.protobuf.Struct
+	95,  // 56: veclog.v1.ChangesResponse.changes:type_name -> veclog.v1.Change
+	99,  // 57: veclog.v1.CountResponse.facets:type_name -> veclog.v1.Facet
+	100, // 58: veclog.v1.Facet.values:type_name -> veclog.v1.FacetValue
+	134, // 59: veclog.v1.FacetValue.value:type_name -> google.protobuf.Value
+	67,  // 60: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	106, // 61: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	125, // 62: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	110, // 63: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	112, // 64: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	115, // 65: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	120, // 66: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	114, // 67: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	116, // 68: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	119, // 69: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	119, // 70: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	117, // 71: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	118, // 72: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	40,  // 73: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	125, // 74: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	121, // 75: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	50,  // 76: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
+	122, // 77: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	123, // 78: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	125, // 79: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	124, // 80: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	71,  // 81: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
+	51,  // 82: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
+	41,  // 83: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	48,  // 84: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
+	43,  // 85: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	45,  // 86: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	46,  // 87: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	42,  // 88: veclog.v1.Veclog.SetTombstoneRetention:input_type -> veclog.v1.SetTombstoneRetentionRequest
+	55,  // 89: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	56,  // 90: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	58,  // 91: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	74,  // 92: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	76,  // 93: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	77,  // 94: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	80,  // 95: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	69,  // 96: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
+	72,  // 97: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	84,  // 98: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	88,  // 99: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
+	90,  // 100: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	92,  // 101: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	97,  // 102: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	94,  // 103: veclog.v1.Veclog.Changes:input_type -> veclog.v1.ChangesRequest
+	101, // 104: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	103, // 105: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	52,  // 106: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	53,  // 107: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	60,  // 108: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	63,  // 109: veclog.v1.Veclog.CreateTextIndex:input_type -> veclog.v1.CreateTextIndexRequest
+	64,  // 110: veclog.v1.Veclog.DescribeTextIndex:input_type -> veclog.v1.DescribeTextIndexRequest
+	65,  // 111: veclog.v1.Veclog.DropTextIndex:input_type -> veclog.v1.DropTextIndexRequest
+	105, // 112: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	108, // 113: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	111, // 114: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	38,  // 115: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	5,   // 116: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	7,   // 117: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	9,   // 118: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	11,  // 119: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	13,  // 120: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	14,  // 121: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	16,  // 122: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	18,  // 123: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
+	20,  // 124: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	22,  // 125: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	24,  // 126: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	26,  // 127: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	28,  // 128: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	31,  // 129: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
+	35,  // 130: veclog.v1.Veclog.GetImportHistory:input_type -> veclog.v1.GetImportHistoryRequest
+	36,  // 131: veclog.v1.Veclog.UpdateImportHistory:input_type -> veclog.v1.UpdateImportHistoryRequest
+	1,   // 132: veclog.v1.Veclog.SetWriteState:input_type -> veclog.v1.SetWriteStateRequest
+	3,   // 133: veclog.v1.Veclog.RecordMirrorCheckpoint:input_type -> veclog.v1.RecordMirrorCheckpointRequest
+	40,  // 134: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	49,  // 135: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
+	44,  // 136: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	40,  // 137: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	47,  // 138: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	40,  // 139: veclog.v1.Veclog.SetTombstoneRetention:output_type -> veclog.v1.Collection
+	54,  // 140: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	57,  // 141: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	59,  // 142: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	79,  // 143: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	79,  // 144: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	79,  // 145: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	82,  // 146: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	70,  // 147: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
+	73,  // 148: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	86,  // 149: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	89,  // 150: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
+	91,  // 151: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	93,  // 152: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	98,  // 153: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	96,  // 154: veclog.v1.Veclog.Changes:output_type -> veclog.v1.ChangesResponse
+	102, // 155: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	104, // 156: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	50,  // 157: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	50,  // 158: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	61,  // 159: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	62,  // 160: veclog.v1.Veclog.CreateTextIndex:output_type -> veclog.v1.TextIndex
+	62,  // 161: veclog.v1.Veclog.DescribeTextIndex:output_type -> veclog.v1.TextIndex
+	66,  // 162: veclog.v1.Veclog.DropTextIndex:output_type -> veclog.v1.DropTextIndexResponse
+	107, // 163: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	109, // 164: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	113, // 165: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	39,  // 166: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	4,   // 167: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	8,   // 168: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	10,  // 169: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	12,  // 170: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	15,  // 171: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	15,  // 172: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	17,  // 173: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	19,  // 174: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
+	21,  // 175: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	23,  // 176: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	25,  // 177: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	27,  // 178: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	29,  // 179: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	32,  // 180: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
+	34,  // 181: veclog.v1.Veclog.GetImportHistory:output_type -> veclog.v1.ImportHistory
+	37,  // 182: veclog.v1.Veclog.UpdateImportHistory:output_type -> veclog.v1.UpdateImportHistoryResponse
+	0,   // 183: veclog.v1.Veclog.SetWriteState:output_type -> veclog.v1.WriteState
+	2,   // 184: veclog.v1.Veclog.RecordMirrorCheckpoint:output_type -> veclog.v1.MirrorCheckpoint
+	134, // [134:185] is the sub-list for method output_type
+	83,  // [83:134] is the sub-list for method input_type
+	83,  // [83:83] is the sub-list for extension type_name
+	83,  // [83:83] is the sub-list for extension extendee
+	0,   // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -9867,24 +10213,28 @@ func file_api_veclogv1_veclog_proto_init() {
 		return
 	}
 	file_api_veclogv1_veclog_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[36].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[47].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[62].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[70].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[79].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[80].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[87].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[89].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[36].OneofWrappers = []any{
+		(*UpdateImportHistoryRequest_AddedRun)(nil),
+		(*UpdateImportHistoryRequest_Replacement)(nil),
+	}
+	file_api_veclogv1_veclog_proto_msgTypes[41].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[52].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[67].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[75].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[84].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[85].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[92].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[107].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[119].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[94].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[97].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[112].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[124].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   126,
+			NumMessages:   131,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -66,6 +66,8 @@ const (
 	Veclog_CommitRestoreShard_FullMethodName     = "/veclog.v1.Veclog/CommitRestoreShard"
 	Veclog_CompleteRestore_FullMethodName        = "/veclog.v1.Veclog/CompleteRestore"
 	Veclog_RecordImport_FullMethodName           = "/veclog.v1.Veclog/RecordImport"
+	Veclog_GetImportHistory_FullMethodName       = "/veclog.v1.Veclog/GetImportHistory"
+	Veclog_UpdateImportHistory_FullMethodName    = "/veclog.v1.Veclog/UpdateImportHistory"
 	Veclog_SetWriteState_FullMethodName          = "/veclog.v1.Veclog/SetWriteState"
 	Veclog_RecordMirrorCheckpoint_FullMethodName = "/veclog.v1.Veclog/RecordMirrorCheckpoint"
 )
@@ -169,6 +171,10 @@ type VeclogClient interface {
 	CompleteRestore(ctx context.Context, in *CompleteRestoreRequest, opts ...grpc.CallOption) (*CompleteRestoreResponse, error)
 	// Lets runs of `veclog import` find each other. gRPC only.
 	RecordImport(ctx context.Context, in *RecordImportRequest, opts ...grpc.CallOption) (*RecordImportResponse, error)
+	// Returns the inputs that a collection and its predecessors have received from `veclog import`. gRPC only.
+	GetImportHistory(ctx context.Context, in *GetImportHistoryRequest, opts ...grpc.CallOption) (*ImportHistory, error)
+	// Adds a run of `veclog import` to that history, or copies the history to a standby. gRPC only.
+	UpdateImportHistory(ctx context.Context, in *UpdateImportHistoryRequest, opts ...grpc.CallOption) (*UpdateImportHistoryResponse, error)
 	// Promotes, demotes or fences a collection. It returns once the log of every shard enforces the new mode.
 	SetWriteState(ctx context.Context, in *SetWriteStateRequest, opts ...grpc.CallOption) (*WriteState, error)
 	// Stores or reads the progress of `veclog mirror` in its target's cluster.
@@ -668,6 +674,26 @@ func (c *veclogClient) RecordImport(ctx context.Context, in *RecordImportRequest
 	return out, nil
 }
 
+func (c *veclogClient) GetImportHistory(ctx context.Context, in *GetImportHistoryRequest, opts ...grpc.CallOption) (*ImportHistory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ImportHistory)
+	err := c.cc.Invoke(ctx, Veclog_GetImportHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) UpdateImportHistory(ctx context.Context, in *UpdateImportHistoryRequest, opts ...grpc.CallOption) (*UpdateImportHistoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpdateImportHistoryResponse)
+	err := c.cc.Invoke(ctx, Veclog_UpdateImportHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *veclogClient) SetWriteState(ctx context.Context, in *SetWriteStateRequest, opts ...grpc.CallOption) (*WriteState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteState)
@@ -787,6 +813,10 @@ type VeclogServer interface {
 	CompleteRestore(context.Context, *CompleteRestoreRequest) (*CompleteRestoreResponse, error)
 	// Lets runs of `veclog import` find each other. gRPC only.
 	RecordImport(context.Context, *RecordImportRequest) (*RecordImportResponse, error)
+	// Returns the inputs that a collection and its predecessors have received from `veclog import`. gRPC only.
+	GetImportHistory(context.Context, *GetImportHistoryRequest) (*ImportHistory, error)
+	// Adds a run of `veclog import` to that history, or copies the history to a standby. gRPC only.
+	UpdateImportHistory(context.Context, *UpdateImportHistoryRequest) (*UpdateImportHistoryResponse, error)
 	// Promotes, demotes or fences a collection. It returns once the log of every shard enforces the new mode.
 	SetWriteState(context.Context, *SetWriteStateRequest) (*WriteState, error)
 	// Stores or reads the progress of `veclog mirror` in its target's cluster.
@@ -941,6 +971,12 @@ func (UnimplementedVeclogServer) CompleteRestore(context.Context, *CompleteResto
 }
 func (UnimplementedVeclogServer) RecordImport(context.Context, *RecordImportRequest) (*RecordImportResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordImport not implemented")
+}
+func (UnimplementedVeclogServer) GetImportHistory(context.Context, *GetImportHistoryRequest) (*ImportHistory, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetImportHistory not implemented")
+}
+func (UnimplementedVeclogServer) UpdateImportHistory(context.Context, *UpdateImportHistoryRequest) (*UpdateImportHistoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateImportHistory not implemented")
 }
 func (UnimplementedVeclogServer) SetWriteState(context.Context, *SetWriteStateRequest) (*WriteState, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetWriteState not implemented")
@@ -1786,6 +1822,42 @@ func _Veclog_RecordImport_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_GetImportHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetImportHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).GetImportHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_GetImportHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).GetImportHistory(ctx, req.(*GetImportHistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_UpdateImportHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateImportHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).UpdateImportHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_UpdateImportHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).UpdateImportHistory(ctx, req.(*UpdateImportHistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Veclog_SetWriteState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetWriteStateRequest)
 	if err := dec(in); err != nil {
@@ -2004,6 +2076,14 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecordImport",
 			Handler:    _Veclog_RecordImport_Handler,
+		},
+		{
+			MethodName: "GetImportHistory",
+			Handler:    _Veclog_GetImportHistory_Handler,
+		},
+		{
+			MethodName: "UpdateImportHistory",
+			Handler:    _Veclog_UpdateImportHistory_Handler,
 		},
 		{
 			MethodName: "SetWriteState",

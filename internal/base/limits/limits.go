@@ -40,3 +40,6 @@ const (
 	// AliasCacheDuration is how long a client may use the target of an alias, from when it asked for it. A switch waits that long.
 	AliasCacheDuration = 100 * time.Millisecond
 )
+
+// MaxImportFingerprintCount is the number of fingerprints that one run of `veclog import` can add to a collection's history.
+const MaxImportFingerprintCount = 16_384

@@ -49,6 +49,8 @@ type CatalogState struct {
 	Indexes map[uint64]*metapb.Index
 	// TextIndexes holds the text index of each collection that has one.
 	TextIndexes map[uint64]*metapb.TextIndex
+	// ImportHistories holds the encoded veclogv1.ImportHistory of each collection that has one.
+	ImportHistories map[uint64][]byte
 	// ChangedTombstoneRetentions overrides the values in Collections. GetTombstoneRetention combines both.
 	ChangedTombstoneRetentions map[uint64]time.Duration
 	// WriteStates lacks a collection that has always been writable.
@@ -144,6 +146,7 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		Indexes:             map[uint64]*metapb.Index{},
 		WriteStates:         map[uint64]*metapb.WriteState{},
 		TextIndexes:         map[uint64]*metapb.TextIndex{},
+		ImportHistories:     map[uint64][]byte{},
 		Fenced:              map[uint64]bool{},
 		Replacing:           map[uint64]bool{},
 		Dropped:             map[uint64]bool{},
@@ -240,6 +243,9 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 		id, err := parseCollectionID(name)
 		index := &metapb.TextIndex{}
 		return func(s *CatalogState) { s.TextIndexes[id] = index }, errors.Join(err, index.UnmarshalVT(value))
+	case importHistoryPrefix:
+		id, err := parseCollectionID(name)
+		return func(s *CatalogState) { s.ImportHistories[id] = value }, err
 	case recoveryFencePrefix:
 		id, err := parseCollectionID(name)
 		return func(s *CatalogState) { s.Fenced[id] = true }, err

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -69,4 +70,23 @@ func (s *Store) buildImportEviction(ctx context.Context, prefix, key string) ([]
 		return nil, err
 	}
 	return []clientv3.Op{clientv3.OpDelete(string(stored.Kvs[0].Key))}, nil
+}
+
+// UpdateImportHistory replaces the import history of a collection by the result of update, which may be called again with its own
+// result. It requires feature version 6, and returns ErrNotFound if the collection is dropped.
+func (c *Catalog) UpdateImportHistory(ctx context.Context, collectionID uint64, update func(*CatalogState) ([]byte, error)) error {
+	return c.commitChange(ctx, func(next *change) error {
+		if err := next.readState.checkLive(collectionID); err != nil {
+			return err
+		}
+		history, err := update(next.readState)
+		if err == nil && !bytes.Equal(history, next.readState.ImportHistories[collectionID]) {
+			next.putImportHistory(collectionID, history)
+		}
+		return err
+	})
+}
+
+func (c *change) putImportHistory(collectionID uint64, history []byte) {
+	c.writes = append(c.writes, clientv3.OpPut(formatCollectionKey(importHistoryPrefix, collectionID), string(history)))
 }

@@ -29,6 +29,8 @@ const (
 	expiryClockKey      = catalogPrefix + "expiry-clock"
 	// tombstoneRetentionPrefix holds the retentions that were set after the creation of their collections.
 	tombstoneRetentionPrefix = catalogPrefix + "tombstone-retentions/"
+	// importHistoryPrefix holds the inputs that `veclog import` has written to each collection.
+	importHistoryPrefix = catalogPrefix + "import-histories/"
 	// writeStatePrefix holds the collections that have been the source of a switch, or a standby.
 	writeStatePrefix = catalogPrefix + "write-states/"
 	// aliasAnnouncementPrefix holds the names of the aliases that are about to be switched or deleted.

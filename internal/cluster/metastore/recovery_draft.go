@@ -178,7 +178,7 @@ func (d *RecoveryDraft) PutManifest(id shard.ID, recovered manifest.Manifest) er
 // OmitCollection removes a collection without a tombstone, so that no node deletes its data.
 func (d *RecoveryDraft) OmitCollection(collection *metapb.Collection) {
 	delete(d.entries, collectionPrefix+collection.Name)
-	for _, prefix := range slices.Concat(collectionStatePrefixes, []string{placementPrefix, indexPrefix, textIndexPrefix, schedulePrefix, recoveryFencePrefix}) {
+	for _, prefix := range slices.Concat(collectionStatePrefixes, []string{placementPrefix, indexPrefix, textIndexPrefix, importHistoryPrefix, schedulePrefix, recoveryFencePrefix}) {
 		prefix = formatCollectionKey(prefix, collection.Id)
 		maps.DeleteFunc(d.entries, func(key string, _ *metapb.MetadataEntry) bool { return strings.HasPrefix(key, prefix) })
 	}

@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
@@ -142,6 +143,9 @@ func (c *change) putCollection(settings *metapb.CollectionSettings) {
 	}
 	if settings.TextIndex != nil {
 		c.putTextIndex(schema.Id, settings.TextIndex)
+	}
+	if len(settings.ImportHistory) > 0 && c.readState.FeatureVersion >= feature.Version6 {
+		c.putImportHistory(schema.Id, settings.ImportHistory)
 	}
 	if settings.Schedule != nil {
 		c.putMessage(formatCollectionKey(schedulePrefix, schema.Id), settings.Schedule)

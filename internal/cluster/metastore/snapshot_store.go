@@ -15,7 +15,10 @@ type SnapshotStore struct{ *Catalog }
 // getSettings returns what a copy of a collection in s.Collections inherits.
 func (s *CatalogState) getSettings(collectionID uint64) *metapb.CollectionSettings {
 	schema := s.ApplyTombstoneRetention(s.Collections[collectionID])
-	return (&metapb.CollectionSettings{Schema: schema, Index: s.Indexes[collectionID], TextIndex: s.TextIndexes[collectionID], Schedule: s.Schedules[collectionID]}).CloneVT()
+	return (&metapb.CollectionSettings{
+		Schema: schema, Index: s.Indexes[collectionID], TextIndex: s.TextIndexes[collectionID], Schedule: s.Schedules[collectionID],
+		ImportHistory: s.ImportHistories[collectionID],
+	}).CloneVT()
 }
 
 // addTombstone ends a collection in readState.Collections.

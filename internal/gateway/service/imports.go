@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -13,7 +14,23 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
 
-const maxImportRecordSize = 16 << 10
+const (
+	// maxImportRecordSize keeps the list of a collection's records near 1 MiB.
+	maxImportRecordSize = 1 << 10
+	// maxImportListingCount bounds the lists of records that the meta nodes build for one gateway at once.
+	maxImportListingCount = 4
+)
+
+// importService serves the calls of `veclog import`.
+type importService struct {
+	*backend.Cluster
+	// historyPermit serializes the gateway's updates of import histories, which would otherwise repeat each other's transactions.
+	listingPermits, historyPermit *semaphore.Weighted
+}
+
+func newImportService(cluster *backend.Cluster) *importService {
+	return &importService{cluster, semaphore.NewWeighted(maxImportListingCount), semaphore.NewWeighted(1)}
+}
 
 func validateImportRequest(request *veclogv1.RecordImportRequest) error {
 	const producerIDSize = len(record.ProducerID{})
@@ -35,18 +52,34 @@ func newImportRecordsError(cause error) error {
 	return apierror.New(codes.Unavailable, "the records of imports are unavailable: %v", cause)
 }
 
-func (a *administrator) recordImport(ctx context.Context, request *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
+// resolveTarget returns the collection as of the current catalog.
+func (s *importService) resolveTarget(ctx context.Context, name, expectedID string) (*backend.Collection, error) {
+	if _, err := s.Collections.SyncCatalog(ctx); err != nil {
+		return nil, newImportRecordsError(err)
+	}
+	target, err := s.Collections.ResolveWriteTarget(ctx, name, expectedID)
+	if err != nil {
+		return nil, err
+	}
+	if target.ScopeError != nil {
+		return nil, target.ScopeError
+	}
+	return target, nil
+}
+
+func (s *importService) recordImport(ctx context.Context, request *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
 	if err := validateImportRequest(request); err != nil {
 		return nil, err
 	}
-	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
-		return nil, newImportRecordsError(err)
-	}
-	target, err := a.Collections.ResolveWriteTarget(ctx, request.Collection, request.ExpectedId)
+	target, err := s.resolveTarget(ctx, request.Collection, request.ExpectedId)
 	if err != nil {
 		return nil, err
-	} else if target.ScopeError != nil {
-		return nil, target.ScopeError
+	}
+	if request.ListsRecords {
+		if err := s.listingPermits.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.listingPermits.Release(1)
 	}
 	update := metastore.ImportUpdate{
 		CollectionID: target.Schema.Id, ProducerID: request.Record.GetProducerId(), SeenRevision: request.Record.GetSeenRevision(),
@@ -57,7 +90,7 @@ func (a *administrator) recordImport(ctx context.Context, request *veclogv1.Reco
 	}
 	ctx, cancel := context.WithTimeout(ctx, backend.CatalogSyncTimeout)
 	defer cancel()
-	state, err := a.Store.UpdateImports(ctx, update)
+	state, err := s.Store.UpdateImports(ctx, update)
 	if err != nil {
 		return nil, newImportRecordsError(err)
 	}

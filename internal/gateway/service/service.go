@@ -41,6 +41,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		return requestClass{admission.NewPool(factory, name, maxInFlightBytes), DefaultTimeout, maxTimeout}
 	}
 	inserts, deletes, frames := newClass("insert", maxWriteTimeout), newClass("delete", maxWriteTimeout), newClass("stream", maxWriteTimeout)
+	imports := newImportService(cluster)
 	searches, gets, exports, control := newClass("search", maxTimeout), newClass("get", maxTimeout), newClass("export", maxTimeout), newClass("control", maxTimeout)
 	conditionalWrites := newClass("conditional", maxWriteTimeout)
 	writer.conditionalPool = conditionalWrites.Pool
@@ -58,8 +59,11 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"WriteStream":    {Permission: security.Write, requestClass: frames},
 		"CloseProducer":  newMethod(security.Write, deletes, writer.closeProducer),
 		"GetWriteTicket": newMethod(security.Write, deletes, writer.getWriteTicket),
-		"RecordImport":   newMethod(security.Write, control, admin.recordImport),
+		"RecordImport":   newMethod(security.Write, control, imports.recordImport),
 		"Flush":          newMethod(security.Write, flushes, flusher.flushCollection),
+
+		"GetImportHistory":    newMethod(security.Read, control, imports.getImportHistory),
+		"UpdateImportHistory": newMethod(security.Write, control, imports.updateImportHistory),
 
 		"Search":      newMethod(security.Read, searches, reader.searchRows),
 		"BatchSearch": newMethod(security.Read, searches, reader.searchBatch),

@@ -327,6 +327,48 @@ class RecordImportResponse(_message.Message):
     records: _containers.RepeatedCompositeFieldContainer[ImportRecord]
     def __init__(self, revision: _Optional[int] = ..., is_stored: bool = ..., records: _Optional[_Iterable[_Union[ImportRecord, _Mapping]]] = ...) -> None: ...
 
+class ImportRun(_message.Message):
+    __slots__ = ("id", "sequence", "fingerprints")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    FINGERPRINTS_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    sequence: int
+    fingerprints: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, id: _Optional[int] = ..., sequence: _Optional[int] = ..., fingerprints: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class ImportHistory(_message.Message):
+    __slots__ = ("runs",)
+    RUNS_FIELD_NUMBER: _ClassVar[int]
+    runs: _containers.RepeatedCompositeFieldContainer[ImportRun]
+    def __init__(self, runs: _Optional[_Iterable[_Union[ImportRun, _Mapping]]] = ...) -> None: ...
+
+class GetImportHistoryRequest(_message.Message):
+    __slots__ = ("collection", "expected_id", "known_run_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_RUN_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    expected_id: str
+    known_run_id: int
+    def __init__(self, collection: _Optional[str] = ..., expected_id: _Optional[str] = ..., known_run_id: _Optional[int] = ...) -> None: ...
+
+class UpdateImportHistoryRequest(_message.Message):
+    __slots__ = ("collection", "expected_id", "added_run", "replacement")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    ADDED_RUN_FIELD_NUMBER: _ClassVar[int]
+    REPLACEMENT_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    expected_id: str
+    added_run: ImportRun
+    replacement: ImportHistory
+    def __init__(self, collection: _Optional[str] = ..., expected_id: _Optional[str] = ..., added_run: _Optional[_Union[ImportRun, _Mapping]] = ..., replacement: _Optional[_Union[ImportHistory, _Mapping]] = ...) -> None: ...
+
+class UpdateImportHistoryResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
 class DrainNodeRequest(_message.Message):
     __slots__ = ("node", "cancel", "has_stopped", "other_node")
     NODE_FIELD_NUMBER: _ClassVar[int]

@@ -73,11 +73,13 @@ func (SnapshotKind) EnumDescriptor() ([]byte, []int) {
 
 // CollectionSettings is everything but the rows that a copy of a collection inherits.
 type CollectionSettings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Schema        *Collection            `protobuf:"bytes,1,opt,name=schema,proto3" json:"schema,omitempty"`
-	Index         *Index                 `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
-	Schedule      *SnapshotSchedule      `protobuf:"bytes,3,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	TextIndex     *TextIndex             `protobuf:"bytes,10,opt,name=text_index,json=textIndex,proto3" json:"text_index,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Schema    *Collection            `protobuf:"bytes,1,opt,name=schema,proto3" json:"schema,omitempty"`
+	Index     *Index                 `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
+	Schedule  *SnapshotSchedule      `protobuf:"bytes,3,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	TextIndex *TextIndex             `protobuf:"bytes,10,opt,name=text_index,json=textIndex,proto3" json:"text_index,omitempty"`
+	// An encoded veclog.v1.ImportHistory. Feature version 6.
+	ImportHistory []byte `protobuf:"bytes,20,opt,name=import_history,json=importHistory,proto3" json:"import_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +138,13 @@ func (x *CollectionSettings) GetSchedule() *SnapshotSchedule {
 func (x *CollectionSettings) GetTextIndex() *TextIndex {
 	if x != nil {
 		return x.TextIndex
+	}
+	return nil
+}
+
+func (x *CollectionSettings) GetImportHistory() []byte {
+	if x != nil {
+		return x.ImportHistory
 	}
 	return nil
 }
@@ -542,14 +551,15 @@ var File_internal_cluster_rpc_metapb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"*internal/cluster/rpc/metapb/recovery.proto\x12\vveclog.meta\x1a'internal/cluster/rpc/metapb/index.proto\x1a&internal/cluster/rpc/metapb/meta.proto\"\xe1\x01\n" +
+	"*internal/cluster/rpc/metapb/recovery.proto\x12\vveclog.meta\x1a'internal/cluster/rpc/metapb/index.proto\x1a&internal/cluster/rpc/metapb/meta.proto\"\x88\x02\n" +
 	"\x12CollectionSettings\x12/\n" +
 	"\x06schema\x18\x01 \x01(\v2\x17.veclog.meta.CollectionR\x06schema\x12(\n" +
 	"\x05index\x18\x02 \x01(\v2\x12.veclog.meta.IndexR\x05index\x129\n" +
 	"\bschedule\x18\x03 \x01(\v2\x1d.veclog.meta.SnapshotScheduleR\bschedule\x125\n" +
 	"\n" +
 	"text_index\x18\n" +
-	" \x01(\v2\x16.veclog.meta.TextIndexR\ttextIndex\"V\n" +
+	" \x01(\v2\x16.veclog.meta.TextIndexR\ttextIndex\x12%\n" +
+	"\x0eimport_history\x18\x14 \x01(\fR\rimportHistory\"V\n" +
 	"\x10SnapshotSchedule\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
 	"intervalMs\x12!\n" +

@@ -30,6 +30,11 @@ func (m *CollectionSettings) CloneVT() *CollectionSettings {
 	r.Index = m.Index.CloneVT()
 	r.Schedule = m.Schedule.CloneVT()
 	r.TextIndex = m.TextIndex.CloneVT()
+	if rhs := m.ImportHistory; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ImportHistory = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -162,6 +167,9 @@ func (this *CollectionSettings) EqualVT(that *CollectionSettings) bool {
 		return false
 	}
 	if !this.TextIndex.EqualVT(that.TextIndex) {
+		return false
+	}
+	if string(this.ImportHistory) != string(that.ImportHistory) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -358,6 +366,15 @@ func (m *CollectionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ImportHistory) > 0 {
+		i -= len(m.ImportHistory)
+		copy(dAtA[i:], m.ImportHistory)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ImportHistory)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.TextIndex != nil {
 		size, err := m.TextIndex.MarshalToSizedBufferVT(dAtA[:i])
@@ -771,6 +788,10 @@ func (m *CollectionSettings) SizeVT() (n int) {
 		l = m.TextIndex.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.ImportHistory)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1080,6 +1101,40 @@ func (m *CollectionSettings) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.TextIndex.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportHistory", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportHistory = append(m.ImportHistory[:0], dAtA[iNdEx:postIndex]...)
+			if m.ImportHistory == nil {
+				m.ImportHistory = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -2109,6 +2164,37 @@ func (m *CollectionSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.TextIndex.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportHistory", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportHistory = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
