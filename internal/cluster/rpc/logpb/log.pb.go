@@ -1095,9 +1095,11 @@ func (x *ReadHeadsRequest) GetIncludesFences() bool {
 
 // WriteFence is a record.Fence.
 type WriteFence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Writer        []byte                 `protobuf:"bytes,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Writer []byte                 `protobuf:"bytes,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	// Asks, by shard, for the branches that hold some of its positions. Feature version 6.
+	BranchQueries map[uint32]*BranchQuery `protobuf:"bytes,30,rep,name=branch_queries,json=branchQueries,proto3" json:"branch_queries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1148,102 @@ func (x *WriteFence) GetWriter() []byte {
 	return nil
 }
 
+func (x *WriteFence) GetBranchQueries() map[uint32]*BranchQuery {
+	if x != nil {
+		return x.BranchQueries
+	}
+	return nil
+}
+
+type BranchQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Positions     []uint64               `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BranchQuery) Reset() {
+	*x = BranchQuery{}
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BranchQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BranchQuery) ProtoMessage() {}
+
+func (x *BranchQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BranchQuery.ProtoReflect.Descriptor instead.
+func (*BranchQuery) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *BranchQuery) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+type BranchAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Parallel to the positions of the query. An ID is 0 if it is unknown, or if the position is past the head.
+	BranchIds     []uint32 `protobuf:"fixed32,1,rep,packed,name=branch_ids,json=branchIds,proto3" json:"branch_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BranchAnswer) Reset() {
+	*x = BranchAnswer{}
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BranchAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BranchAnswer) ProtoMessage() {}
+
+func (x *BranchAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BranchAnswer.ProtoReflect.Descriptor instead.
+func (*BranchAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *BranchAnswer) GetBranchIds() []uint32 {
+	if x != nil {
+		return x.BranchIds
+	}
+	return nil
+}
+
 type ReadHeadsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// heads[i] is the confirmed head of shards[i].
@@ -1155,6 +1253,8 @@ type ReadHeadsResponse struct {
 	FailedShards []uint32 `protobuf:"varint,3,rep,packed,name=failed_shards,json=failedShards,proto3" json:"failed_shards,omitempty"`
 	// Changes whenever a head of the collection changes on this node. It is 0 from a node without ConfirmHeads.
 	Version uint64 `protobuf:"fixed64,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The answers to the branch_queries of shards.
+	BranchAnswers map[uint32]*BranchAnswer `protobuf:"bytes,30,rep,name=branch_answers,json=branchAnswers,proto3" json:"branch_answers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// With includes_fences, fences[i] is the last write fence that the group of shards[i] has acknowledged, or a later committed one.
 	Fences        []*WriteFence `protobuf:"bytes,20,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1163,7 +1263,7 @@ type ReadHeadsResponse struct {
 
 func (x *ReadHeadsResponse) Reset() {
 	*x = ReadHeadsResponse{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1275,7 @@ func (x *ReadHeadsResponse) String() string {
 func (*ReadHeadsResponse) ProtoMessage() {}
 
 func (x *ReadHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1288,7 @@ func (x *ReadHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHeadsResponse.ProtoReflect.Descriptor instead.
 func (*ReadHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadHeadsResponse) GetShards() []uint32 {
@@ -1219,6 +1319,13 @@ func (x *ReadHeadsResponse) GetVersion() uint64 {
 	return 0
 }
 
+func (x *ReadHeadsResponse) GetBranchAnswers() map[uint32]*BranchAnswer {
+	if x != nil {
+		return x.BranchAnswers
+	}
+	return nil
+}
+
 func (x *ReadHeadsResponse) GetFences() []*WriteFence {
 	if x != nil {
 		return x.Fences
@@ -1238,7 +1345,7 @@ type HeadVersion struct {
 
 func (x *HeadVersion) Reset() {
 	*x = HeadVersion{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1357,7 @@ func (x *HeadVersion) String() string {
 func (*HeadVersion) ProtoMessage() {}
 
 func (x *HeadVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1370,7 @@ func (x *HeadVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadVersion.ProtoReflect.Descriptor instead.
 func (*HeadVersion) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeadVersion) GetCollectionId() uint64 {
@@ -1296,7 +1403,7 @@ type ConfirmHeadsRequest struct {
 
 func (x *ConfirmHeadsRequest) Reset() {
 	*x = ConfirmHeadsRequest{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1415,7 @@ func (x *ConfirmHeadsRequest) String() string {
 func (*ConfirmHeadsRequest) ProtoMessage() {}
 
 func (x *ConfirmHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1428,7 @@ func (x *ConfirmHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmHeadsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfirmHeadsRequest) GetVersions() []*HeadVersion {
@@ -1341,7 +1448,7 @@ type ConfirmHeadsResponse struct {
 
 func (x *ConfirmHeadsResponse) Reset() {
 	*x = ConfirmHeadsResponse{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1460,7 @@ func (x *ConfirmHeadsResponse) String() string {
 func (*ConfirmHeadsResponse) ProtoMessage() {}
 
 func (x *ConfirmHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1473,7 @@ func (x *ConfirmHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmHeadsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfirmHeadsResponse) GetIsConfirmed() []bool {
@@ -1456,17 +1563,30 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\x0eserving_shards\x18\x03 \x03(\rR\rservingShards\x12+\n" +
 	"\x11applied_positions\x18\x04 \x03(\x04R\x10appliedPositions\x12%\n" +
 	"\x0einsert_refusal\x18\x05 \x01(\tR\rinsertRefusal\x12'\n" +
-	"\x0fincludes_fences\x18\x14 \x01(\bR\x0eincludesFences\":\n" +
+	"\x0fincludes_fences\x18\x14 \x01(\bR\x0eincludesFences\"\xe7\x01\n" +
 	"\n" +
 	"WriteFence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06writer\x18\x02 \x01(\fR\x06writer\"\xb0\x01\n" +
+	"\x06writer\x18\x02 \x01(\fR\x06writer\x12P\n" +
+	"\x0ebranch_queries\x18\x1e \x03(\v2).veclog.log.WriteFence.BranchQueriesEntryR\rbranchQueries\x1aY\n" +
+	"\x12BranchQueriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.veclog.log.BranchQueryR\x05value:\x028\x01\"+\n" +
+	"\vBranchQuery\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\x04R\tpositions\"-\n" +
+	"\fBranchAnswer\x12\x1d\n" +
+	"\n" +
+	"branch_ids\x18\x01 \x03(\aR\tbranchIds\"\xe5\x02\n" +
 	"\x11ReadHeadsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05heads\x18\x02 \x03(\x04R\x05heads\x12#\n" +
 	"\rfailed_shards\x18\x03 \x03(\rR\ffailedShards\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x06R\aversion\x12.\n" +
-	"\x06fences\x18\x14 \x03(\v2\x16.veclog.log.WriteFenceR\x06fences\"d\n" +
+	"\aversion\x18\x04 \x01(\x06R\aversion\x12W\n" +
+	"\x0ebranch_answers\x18\x1e \x03(\v20.veclog.log.ReadHeadsResponse.BranchAnswersEntryR\rbranchAnswers\x12.\n" +
+	"\x06fences\x18\x14 \x03(\v2\x16.veclog.log.WriteFenceR\x06fences\x1aZ\n" +
+	"\x12BranchAnswersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.veclog.log.BranchAnswerR\x05value:\x028\x01\"d\n" +
 	"\vHeadVersion\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x16\n" +
@@ -1510,7 +1630,7 @@ func file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_logpb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_rpc_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_cluster_rpc_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_cluster_rpc_logpb_log_proto_goTypes = []any{
 	(Code)(0),                    // 0: veclog.log.Code
 	(*ReadClockRequest)(nil),     // 1: veclog.log.ReadClockRequest
@@ -1528,10 +1648,14 @@ var file_internal_cluster_rpc_logpb_log_proto_goTypes = []any{
 	(*SubscriptionEnd)(nil),      // 13: veclog.log.SubscriptionEnd
 	(*ReadHeadsRequest)(nil),     // 14: veclog.log.ReadHeadsRequest
 	(*WriteFence)(nil),           // 15: veclog.log.WriteFence
-	(*ReadHeadsResponse)(nil),    // 16: veclog.log.ReadHeadsResponse
-	(*HeadVersion)(nil),          // 17: veclog.log.HeadVersion
-	(*ConfirmHeadsRequest)(nil),  // 18: veclog.log.ConfirmHeadsRequest
-	(*ConfirmHeadsResponse)(nil), // 19: veclog.log.ConfirmHeadsResponse
+	(*BranchQuery)(nil),          // 16: veclog.log.BranchQuery
+	(*BranchAnswer)(nil),         // 17: veclog.log.BranchAnswer
+	(*ReadHeadsResponse)(nil),    // 18: veclog.log.ReadHeadsResponse
+	(*HeadVersion)(nil),          // 19: veclog.log.HeadVersion
+	(*ConfirmHeadsRequest)(nil),  // 20: veclog.log.ConfirmHeadsRequest
+	(*ConfirmHeadsResponse)(nil), // 21: veclog.log.ConfirmHeadsResponse
+	nil,                          // 22: veclog.log.WriteFence.BranchQueriesEntry
+	nil,                          // 23: veclog.log.ReadHeadsResponse.BranchAnswersEntry
 }
 var file_internal_cluster_rpc_logpb_log_proto_depIdxs = []int32{
 	4,  // 0: veclog.log.WatchLeadersResponse.leaderships:type_name -> veclog.log.Leadership
@@ -1542,25 +1666,29 @@ var file_internal_cluster_rpc_logpb_log_proto_depIdxs = []int32{
 	11, // 5: veclog.log.SubscribeRequest.starts:type_name -> veclog.log.SubscriptionStart
 	13, // 6: veclog.log.SubscribeResponse.ends:type_name -> veclog.log.SubscriptionEnd
 	0,  // 7: veclog.log.SubscriptionEnd.code:type_name -> veclog.log.Code
-	15, // 8: veclog.log.ReadHeadsResponse.fences:type_name -> veclog.log.WriteFence
-	17, // 9: veclog.log.ConfirmHeadsRequest.versions:type_name -> veclog.log.HeadVersion
-	3,  // 10: veclog.log.Log.WatchLeaders:input_type -> veclog.log.WatchLeadersRequest
-	6,  // 11: veclog.log.Log.Append:input_type -> veclog.log.AppendRequest
-	10, // 12: veclog.log.Log.Subscribe:input_type -> veclog.log.SubscribeRequest
-	14, // 13: veclog.log.Log.ReadHeads:input_type -> veclog.log.ReadHeadsRequest
-	18, // 14: veclog.log.Log.ConfirmHeads:input_type -> veclog.log.ConfirmHeadsRequest
-	1,  // 15: veclog.log.Log.ReadClock:input_type -> veclog.log.ReadClockRequest
-	5,  // 16: veclog.log.Log.WatchLeaders:output_type -> veclog.log.WatchLeadersResponse
-	7,  // 17: veclog.log.Log.Append:output_type -> veclog.log.AppendResponse
-	12, // 18: veclog.log.Log.Subscribe:output_type -> veclog.log.SubscribeResponse
-	16, // 19: veclog.log.Log.ReadHeads:output_type -> veclog.log.ReadHeadsResponse
-	19, // 20: veclog.log.Log.ConfirmHeads:output_type -> veclog.log.ConfirmHeadsResponse
-	2,  // 21: veclog.log.Log.ReadClock:output_type -> veclog.log.ClockReading
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	22, // 8: veclog.log.WriteFence.branch_queries:type_name -> veclog.log.WriteFence.BranchQueriesEntry
+	23, // 9: veclog.log.ReadHeadsResponse.branch_answers:type_name -> veclog.log.ReadHeadsResponse.BranchAnswersEntry
+	15, // 10: veclog.log.ReadHeadsResponse.fences:type_name -> veclog.log.WriteFence
+	19, // 11: veclog.log.ConfirmHeadsRequest.versions:type_name -> veclog.log.HeadVersion
+	16, // 12: veclog.log.WriteFence.BranchQueriesEntry.value:type_name -> veclog.log.BranchQuery
+	17, // 13: veclog.log.ReadHeadsResponse.BranchAnswersEntry.value:type_name -> veclog.log.BranchAnswer
+	3,  // 14: veclog.log.Log.WatchLeaders:input_type -> veclog.log.WatchLeadersRequest
+	6,  // 15: veclog.log.Log.Append:input_type -> veclog.log.AppendRequest
+	10, // 16: veclog.log.Log.Subscribe:input_type -> veclog.log.SubscribeRequest
+	14, // 17: veclog.log.Log.ReadHeads:input_type -> veclog.log.ReadHeadsRequest
+	20, // 18: veclog.log.Log.ConfirmHeads:input_type -> veclog.log.ConfirmHeadsRequest
+	1,  // 19: veclog.log.Log.ReadClock:input_type -> veclog.log.ReadClockRequest
+	5,  // 20: veclog.log.Log.WatchLeaders:output_type -> veclog.log.WatchLeadersResponse
+	7,  // 21: veclog.log.Log.Append:output_type -> veclog.log.AppendResponse
+	12, // 22: veclog.log.Log.Subscribe:output_type -> veclog.log.SubscribeResponse
+	18, // 23: veclog.log.Log.ReadHeads:output_type -> veclog.log.ReadHeadsResponse
+	21, // 24: veclog.log.Log.ConfirmHeads:output_type -> veclog.log.ConfirmHeadsResponse
+	2,  // 25: veclog.log.Log.ReadClock:output_type -> veclog.log.ClockReading
+	20, // [20:26] is the sub-list for method output_type
+	14, // [14:20] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_logpb_log_proto_init() }
@@ -1574,7 +1702,7 @@ func file_internal_cluster_rpc_logpb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_logpb_log_proto_rawDesc), len(file_internal_cluster_rpc_logpb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
