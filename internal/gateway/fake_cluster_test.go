@@ -27,6 +27,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
@@ -376,6 +377,7 @@ func newRestartedService(fake *fakeCluster, maxInFlightBytes int64, strongReadDe
 	factory := promauto.With(prometheus.NewRegistry())
 	cluster := &backend.Cluster{
 		Catalog: fake, Store: fake, Log: fake, Clocks: &clock.SampleTable{}, Logger: slog.New(slog.DiscardHandler),
+		Panics:      panics.NewRecorder("gateway-0", slog.Default(), promauto.With(nil)),
 		Collections: backend.NewCollectionCache(fake, nil), Metrics: backend.NewMetrics(prometheus.NewRegistry(), fake),
 		CallNode: func(ctx context.Context, nodeName string, call func(context.Context, grpc.ClientConnInterface) error) error {
 			return call(ctx, fakeConnection{cluster: fake, nodeName: nodeName})

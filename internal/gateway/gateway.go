@@ -104,7 +104,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	maxInFlightBytes := cmp.Or(config.MaxInFlightBytes, min(runtime.MemoryLimit/inFlightMemoryDivisor, defaultMaxInFlightBytes))
 	searchStreams := searchstream.Pool{AddSideSockets: runtime.AddSideSockets}
 	cluster := &backend.Cluster{
-		NodeName: runtime.Name, Catalog: runtime.Catalog, Store: runtime.Meta, Log: log, Clocks: log.GetClocks(), Logger: runtime.Logger,
+		NodeName: runtime.Name, Catalog: runtime.Catalog, Store: runtime.Meta, Log: log, Clocks: log.GetClocks(), Logger: runtime.Logger, Panics: runtime.Panics,
 		Collections: backend.NewCollectionCache(runtime.Catalog, backend.NewAliasesRevisionReader(log.GetConnection)), Metrics: backend.NewMetrics(runtime.Registry, runtime.Catalog),
 		SnapshotStore: metastore.SnapshotStore{Catalog: runtime.Catalog}, DropRetention: config.DropRetention,
 		RecallMeter: recallmeter.New(recallmeter.Config{

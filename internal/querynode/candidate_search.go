@@ -172,6 +172,7 @@ func (n *queryNode) searchCandidates(ctx context.Context, indexes *collectionInd
 		return attemptOutcome{kind: outcomeIndexChanged, cost: waitCost}
 	}
 	job := n.cores.StartJob(ctx, query.getClass(shards))
+	defer job.Finish()
 	scorer := newCandidateScorer(indexes.vectors, query)
 	err := read.readCandidates(ctx, job, n.getWorkerCount(query), func(batch *candidateBatch) error { return scorer.scoreBatch(ctx, batch) })
 	usage := job.Finish()

@@ -101,6 +101,7 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 	input := acquireScanInput(shards)
 	defer n.releaseInBackground(input)
 	job := n.cores.StartJob(ctx, queries[0].getClass(shards))
+	defer job.Finish()
 	err := replica.GuardReads(slices.Values(input.viewPointers), func() error {
 		results = n.scanViews(ctx, space, job, input, queries)
 		return nil

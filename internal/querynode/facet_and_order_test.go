@@ -80,7 +80,7 @@ func (m *mixedModel) writeMixedRows(count, keyCount int, deleteShare float64) {
 		encoded, err := attributes.EncodeMap(fields)
 		require.NoError(m.t, err)
 		m.appendRow(record.Row{Key: []byte(key), Vector: vector.AsBytes(makeVector(0)), Attributes: encoded})
-		m.rows[key], m.fields[key] = modelRow{key: key, encoded: encoded}, fields
+		m.rows[key], m.fields[key] = modelRow{key: key, owner: int(fields["owner"].(float64)), encoded: encoded}, fields
 	}
 }
 

@@ -69,16 +69,26 @@ func (n *queryNode) beginAdmittedRead(ctx context.Context, indexes *collectionIn
 		if hasSlot, err := n.fullPasses.waitForSlot(ctx, indexes, filter, waitsForBuild, isRefusable); err != nil {
 			return admittedRead{}, err
 		} else if hasSlot {
-			if read.filteredRead = beginFilteredRead(indexes, shards, filter); !read.needsFullPass(filter) {
-				<-indexes.fullPassSlot
-				return read, nil
-			}
-			if read.fullPassSlot = indexes.fullPassSlot; read.estimateCandidateCount()-read.uncoveredRowCount > read.liveRowCount/sequentialReadRatio && !read.decidesFilter(filter) {
-				read.uncoverAllRows()
-			}
-			return read, nil
+			return n.beginReadWithSlot(indexes, shards, filter), nil
 		}
 	}
+}
+
+// beginReadWithSlot releases the collection's fullPassSlot, unless the read still needs a full pass.
+func (n *queryNode) beginReadWithSlot(indexes *collectionIndexSet, shards []*servedShard, filter *rowFilter) (read admittedRead) {
+	defer func() {
+		if !read.isFullPass() {
+			<-indexes.fullPassSlot
+		}
+	}()
+	read = admittedRead{filteredRead: beginFilteredRead(indexes, shards, filter), node: n}
+	if read.needsFullPass(filter) {
+		if read.estimateCandidateCount()-read.uncoveredRowCount > read.liveRowCount/sequentialReadRatio && !read.decidesFilter(filter) {
+			read.uncoverAllRows()
+		}
+		read.fullPassSlot = indexes.fullPassSlot
+	}
+	return read
 }
 
 func (l *fullPassLimiter) waitForSlot(ctx context.Context, indexes *collectionIndexSet, filter *rowFilter, waitsForBuild, isRefusable bool) (hasSlot bool, _ error) {

@@ -32,6 +32,7 @@ func (n *queryNode) searchLists(ctx context.Context, search listSearch) attemptO
 // runSearchJob runs an attempt that takes one core. attempt adds what it reads to its second argument.
 func (n *queryNode) runSearchJob(ctx context.Context, shards []*servedShard, query *searchQuery, attempt func(*scheduler.Core, *searchCost) attemptOutcome) (outcome attemptOutcome) {
 	job := n.startSearchJob(ctx, shards, query)
+	defer job.Finish()
 	// The scheduler repeats work that it has aborted.
 	var cost searchCost
 	waitErr := job.Run(func(core *scheduler.Core) { outcome = attempt(core, &cost) })

@@ -17,6 +17,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
@@ -69,6 +70,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		cache:      cache,
 		memory:     memory,
 		faults:     runtime.Faults,
+		panics:     runtime.Panics,
 
 		getFeatureVersion: func() feature.Version { return runtime.Catalog.GetState().FeatureVersion },
 	})
@@ -117,8 +119,9 @@ type dependencies struct {
 	objects    objectstore.Store
 	cache      *diskcache.Cache
 	memory     *memoryBudget
-	// faults may be nil.
+	// faults and panics may be nil.
 	faults *faults.Injector
+	panics *panics.Recorder
 
 	getFeatureVersion func() feature.Version
 
@@ -180,11 +183,12 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	n := &queryNode{dependencies: shared, name: name, config: config, uptime: clock.NewUptime(shared.readClocks)}
 	// Some processors stay free, so that reads do not delay the consumption of the log.
 	n.cores = scheduler.New(processors.GetComputeWorkerCount())
+	n.cores.Faults = shared.faults
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
 	n.fullPasses = newFullPassLimiter(n.cores.GetCoreCount(), config.MaxPendingReads)
 	n.vectorIndexes = liveindex.NewNode(liveindex.Config{
 		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, Logger: shared.logger, Metrics: factory,
-		NodeName: name, Faults: shared.faults, AcquireSearchCore: n.acquireBuildCore,
+		NodeName: name, Faults: shared.faults, Panics: shared.panics, AcquireSearchCore: n.acquireBuildCore,
 		HasReadBacklog: func() bool { return n.pendingReadCount.Load() > 2*int64(processors.GetComputeWorkerCount()) },
 		GetMemoryLimit: shared.memory.getListLimit, IdleSearcherLimit: shared.memory.idleSearcherLimit, TrainingRowCount: config.IndexTrainingRowCount,
 	})

@@ -72,6 +72,7 @@ func (n *queryNode) runReranking(ctx context.Context, collection *assignedCollec
 		return firstResponse, err
 	}
 	job := n.cores.StartJob(ctx, r.getClass())
+	defer job.Finish()
 	response, err := r.completeCandidates(ctx, job, firstResponse.Coverage, held)
 	usage := job.Finish()
 	if err != nil {

@@ -21,6 +21,7 @@ func (r *reranker) rankAllMatches(ctx context.Context) (response *querypb.Search
 	}
 	defer read.end()
 	admissionTime, job := time.Since(startTime), r.node.cores.StartJob(ctx, r.getClass())
+	defer job.Finish()
 	// Corruption could move a row into a full group, or make it lose a tie. View.GetCorruption returns these errors.
 	verifyFields := func(row *rankedRow) { _ = new(replica.RowVerifier).VerifyFields(row.StoredRow) }
 	best := groupedTopK[*rankedRow]{

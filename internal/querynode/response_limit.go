@@ -12,16 +12,33 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
 )
 
-// registerService makes each response count against the limit until it is sent.
+// registerService makes each response count against the limit until it is sent, and contains the panics of all calls, which only read.
 func (n *queryNode) registerService(server *grpc.Server) {
 	description := querypb.Query_ServiceDesc
-	description.Methods = slices.Clone(description.Methods)
+	description.Methods, description.Streams = slices.Clone(description.Methods), slices.Clone(description.Streams)
 	for index, method := range description.Methods {
+		handler := method.Handler
 		if slices.Contains([]string{"Search", "Get", "Scan", "Count", "ReadChanges"}, method.MethodName) {
-			description.Methods[index].Handler = n.wrapRowHandler(method.Handler)
+			handler = n.wrapRowHandler(handler)
+		}
+		description.Methods[index].Handler = n.containPanics(handler)
+	}
+	for index, method := range description.Streams {
+		description.Streams[index].Handler = func(server any, stream grpc.ServerStream) error {
+			return n.panics.Contain(func() error { return method.Handler(server, stream) })
 		}
 	}
 	server.RegisterService(&description, n)
+}
+
+func (n *queryNode) containPanics(handler grpc.MethodHandler) grpc.MethodHandler {
+	return func(server any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (response any, err error) {
+		err = n.panics.Contain(func() (err error) {
+			response, err = handler(server, ctx, receive, interceptor)
+			return err
+		})
+		return response, err
+	}
 }
 
 // wrapRowHandler gives each call of handler a deferredRows.

@@ -2,12 +2,14 @@ package querynode
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -76,7 +78,11 @@ func (q *searchQueue) Search(ctx context.Context, shards []*servedShard, query s
 	batch, queryIndex := q.joinBatch(shards[0].space, shards, query)
 	select {
 	case <-batch.done:
-		return batch.results[queryIndex]
+		outcome := batch.results[queryIndex]
+		if caught, isPanic := errors.AsType[*panics.Error](outcome.err); isPanic {
+			panic(caught)
+		}
+		return outcome
 	case <-ctx.Done():
 		q.leaveBatch(batch)
 		return newFailure(status.FromContextError(ctx.Err()).Err())
@@ -166,7 +172,7 @@ func (q *searchQueue) scanBatch(batch *searchBatch, startTime time.Time, expecte
 	if len(queries) == 0 {
 		return results
 	}
-	for scanIndex, result := range q.scan(batch.ctx, batch.space, batch.shards, queries) {
+	for scanIndex, result := range q.scanQueries(batch, queries) {
 		queueWait := startTime.Sub(batch.joinTimes[indexes[scanIndex]])
 		if result.cost.queueTime += queueWait; result.response != nil {
 			result.response.QueueWaitNs = uint64(queueWait)
@@ -174,6 +180,21 @@ func (q *searchQueue) scanBatch(batch *searchBatch, startTime time.Time, expecte
 		results[indexes[scanIndex]] = result
 	}
 	return results
+}
+
+// scanQueries returns a panic as the error of the query that has caused it. To find that query, it repeats each one alone.
+func (q *searchQueue) scanQueries(batch *searchBatch, queries []searchQuery) (outcomes []attemptOutcome) {
+	caught := panics.Catch(func() { outcomes = q.scan(batch.ctx, batch.space, batch.shards, queries) })
+	if caught == nil {
+		return outcomes
+	}
+	if len(queries) == 1 {
+		return []attemptOutcome{newFailure(caught)}
+	}
+	for query := range slices.Chunk(queries, 1) {
+		outcomes = append(outcomes, q.scanQueries(batch, query)...)
+	}
+	return outcomes
 }
 
 func (q *searchQueue) runBatch(queue *collectionQueue, batch *searchBatch, expectedDuration time.Duration) {

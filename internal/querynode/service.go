@@ -88,7 +88,16 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 
 // StreamSearches implements querypb.QueryServer.
 func (n *queryNode) StreamSearches(stream querypb.Query_StreamSearchesServer) error {
-	return searchstream.ServeStream(stream, n.Search, n.responses)
+	return searchstream.ServeStream(stream, n.runStreamedSearch, n.responses)
+}
+
+// runStreamedSearch contains a panic itself, because each search of a stream has its own goroutine.
+func (n *queryNode) runStreamedSearch(ctx context.Context, request *querypb.SearchRequest) (response *querypb.SearchResponse, err error) {
+	err = n.panics.Contain(func() (err error) {
+		response, err = n.Search(ctx, request)
+		return err
+	})
+	return response, err
 }
 
 // Get implements querypb.QueryServer. It ignores keys of shards that the response does not cover.
@@ -111,19 +120,24 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 		keysByShard[shardIndex] = append(keysByShard[shardIndex], key)
 	}
 	responseSize, responseLimit := 0, getResponseLimit(request.Selection)
-	for _, served := range shards {
-		if view, positions, tombstones, isReadable := served.findKeys(keysByShard[served.id.Index], request.IncludeTombstones); isReadable {
-			_ = view.GuardRead(func() error { // After an error the response omits the shard.
-				rows, err := findIntactRows(&view, positions, !request.OmitVectors)
-				if err == nil {
-					responseSize = addGetRows(getDeferredRows(ctx), response, rows, request, responseSize, responseLimit)
-					response.Tombstones = append(response.Tombstones, tombstones...)
-					addCoverage(response.Coverage, served, view.Applied())
-				}
-				return err
-			})
-			view.Release()
+	addRows := func(served *servedShard) {
+		view, positions, tombstones, isReadable := served.findKeys(keysByShard[served.id.Index], request.IncludeTombstones)
+		if !isReadable {
+			return
 		}
+		defer view.Release()
+		_ = view.GuardRead(func() error { // After an error the response omits the shard.
+			rows, err := findIntactRows(&view, positions, !request.OmitVectors)
+			if err == nil {
+				responseSize = addGetRows(getDeferredRows(ctx), response, rows, request, responseSize, responseLimit)
+				response.Tombstones = append(response.Tombstones, tombstones...)
+				addCoverage(response.Coverage, served, view.Applied())
+			}
+			return err
+		})
+	}
+	for _, served := range shards {
+		addRows(served)
 		if err := checkResponseSize(responseSize, responseLimit); err != nil {
 			return nil, err
 		}

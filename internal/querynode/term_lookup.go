@@ -222,9 +222,16 @@ type filteredRead struct {
 // beginFilteredRead takes shards of one collection, and at least one. The caller must call end.
 func beginFilteredRead(indexes *collectionIndexSet, shards []*servedShard, filter *rowFilter) *filteredRead {
 	read := beginViewRead(shards[0].readers)
+	var lookup *termLookup
+	defer func() {
+		if lookup == nil { // The lookup has panicked.
+			read.end()
+		}
+	}()
 	coverage := loadViews(read.epoch, shards, func(_ *servedShard, view *replica.View) { read.views = append(read.views, view) })
 	read.leaveEpoch()
-	return &filteredRead{lookUpTerms(indexes.terms, filter.getSelector(), coverage, read.views), read, coverage}
+	lookup = lookUpTerms(indexes.terms, filter.getSelector(), coverage, read.views)
+	return &filteredRead{lookup, read, coverage}
 }
 
 func (r *filteredRead) end() {

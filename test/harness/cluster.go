@@ -38,6 +38,7 @@ type Cluster struct {
 	rules map[string][]faults.Rule
 	// expectedExitCounts counts, by node name, the exits that WaitForCrash observed.
 	expectedExitCounts map[string]int
+	expectsReadPanics  bool
 }
 
 // StartCluster starts a cluster with fault injection and without automatic restarts. When the test

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 )
 
 const (
@@ -12,7 +14,12 @@ const (
 	maxCrashReportSize = 8 << 10
 )
 
-var crashReportPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|http: panic serving`)
+var crashReportPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|http: panic serving|` + readPanicReport)
+
+const readPanicReport = `msg="` + panics.LogMessage + `"`
+
+// ExpectReadPanics keeps the contained panics of reads from failing the test.
+func (c *Cluster) ExpectReadPanics() { c.expectsReadPanics = true }
 
 // findCrashReport returns the start of the first race report or panic in output, or "".
 func findCrashReport(output []byte) string {
@@ -32,6 +39,9 @@ func (c *Cluster) checkNodes() {
 			c.t.Errorf("read the log of %s: %v", node.Name, err)
 		}
 		outputs[node.Name] = output
+		if c.expectsReadPanics {
+			output = bytes.ReplaceAll(output, []byte(readPanicReport), nil)
+		}
 		if report := findCrashReport(output); report != "" {
 			c.t.Errorf("node %s reported:\n%s", node.Name, report)
 		}

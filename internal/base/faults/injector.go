@@ -31,9 +31,11 @@ const (
 	NoSpace Action = "no_space"
 	// Crash sends SIGKILL to the process.
 	Crash Action = "crash"
+	// Panic panics with ErrInjected.
+	Panic Action = "panic"
 )
 
-var actions = []Action{Delay, Hang, Fail, NoSpace, Crash}
+var actions = []Action{Delay, Hang, Fail, NoSpace, Crash, Panic}
 
 // ErrInjected is wrapped by every injected error.
 var ErrInjected = errors.New("injected fault")
@@ -105,6 +107,8 @@ func (i *Injector) applyRule(ctx context.Context, rule Rule) error {
 			return err
 		}
 		select {}
+	case Panic:
+		panic(ErrInjected)
 	default:
 		return ErrInjected
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/pagefault"
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 )
 
 // Workers describes the goroutines of one call. The zero value runs the work on the caller.
@@ -33,14 +34,23 @@ func (w Workers) RunTimeSlice(ctx context.Context, work func() error) error {
 	return work()
 }
 
-// Run calls work once on each worker, and waits for all calls. Inside pagefault.Catch, it then passes a worker's fault to that.
+// Run calls work once on each worker, and waits for all calls. It then passes a worker's panic to the caller, and inside
+// pagefault.Catch also its fault.
 func (w Workers) Run(work func()) {
-	if w.Count <= 1 && w.Prepare == nil || !pagefault.IsCatching() {
-		w.runWorkers(work)
+	if w.Count <= 1 && w.Prepare == nil {
+		work()
 		return
 	}
+	var firstPanic atomic.Pointer[panics.Error]
 	var firstFault atomic.Pointer[pagefault.Fault]
-	w.runWorkers(func() { firstFault.CompareAndSwap(nil, pagefault.Catch(work)) })
+	guardedWork := work
+	if pagefault.IsCatching() {
+		guardedWork = func() { firstFault.CompareAndSwap(nil, pagefault.Catch(work)) }
+	}
+	w.runWorkers(func() { firstPanic.CompareAndSwap(nil, panics.Catch(guardedWork)) })
+	if caught := firstPanic.Load(); caught != nil {
+		panic(caught)
+	}
 	if fault := firstFault.Load(); fault != nil {
 		panic(fault)
 	}

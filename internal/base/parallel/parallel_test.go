@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 )
 
 func TestBatchesCoverEveryIndexOnce(t *testing.T) {
@@ -42,4 +44,11 @@ func TestErrorOrCancellationStopsTheWork(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, Workers{}.RunEach(ctx, 10, fail), context.Canceled)
 	require.Equal(t, 1, callCount)
+}
+
+func TestPanicOfAWorkerContinuesOnTheCaller(t *testing.T) {
+	// With Prepare, the caller takes no part in the work.
+	caught := panics.Catch(func() { Workers{Count: 3, Prepare: func() {}}.Run(func() { panic("bug") }) })
+	require.Equal(t, "bug", caught.Value)
+	require.Contains(t, string(caught.Stack), "TestPanicOfAWorkerContinuesOnTheCaller.func1.2")
 }

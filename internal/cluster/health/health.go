@@ -139,6 +139,7 @@ func Diagnose(observations Observations) (problems []Problem, verdicts map[strin
 	}
 	d.findUnreadyNodes()
 	d.addRequestImpacts()
+	d.addPanicImpacts()
 	d.addCoordinationImpacts()
 	d.addErasureImpacts()
 	d.addFenceImpacts()

@@ -84,3 +84,13 @@ func (d *diagnosis) listFindingsThatFail(class requestClass) []*finding {
 		return !slices.ContainsFunc(f.impacts, func(scoped *scopedImpact) bool { return scoped.failingClass == class })
 	})
 }
+
+// addPanicImpacts reports the reads that have met a bug. The node keeps serving, so that is no fault of it.
+func (d *diagnosis) addPanicImpacts() {
+	for _, node := range d.Nodes {
+		if node.Report.GetHasRecentReadPanic() {
+			addImpact(d.explainBy(nil, "a read has panicked on "+node.Name+" within the last hour", node.Name),
+				impact{description: "such reads fail with an internal error; report the stack in the node's log as a bug"})
+		}
+	}
+}

@@ -126,6 +126,7 @@ func (s *monitorService) GetHealth(ctx context.Context, _ *nodepb.GetHealthReque
 	metadata := r.Meta.GetHealth()
 	observed := &nodepb.NodeHealth{
 		IsUnready: !r.ready.Load(), IsMetadataUnreachable: !metadata.Reachable, IsMetadataDiverged: metadata.ForeignCluster || metadata.RevisionRegressed,
+		HasRecentReadPanic: r.Panics.HasRecentPanic(),
 	}
 	for range reporters {
 		proto.Merge(observed, <-parts)

@@ -25,6 +25,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/buildinfo"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
@@ -58,6 +59,8 @@ type Runtime struct {
 	DialNode func(ctx context.Context, address string) (net.Conn, error)
 	// Faults is nil unless fault injection is enabled.
 	Faults *faults.Injector
+	// Panics contains the panics of reads.
+	Panics *panics.Recorder
 	// Meta and Catalog are set by ConnectMeta.
 	Meta    *metastore.Store
 	Catalog *metastore.Catalog
@@ -104,6 +107,7 @@ func Open(config Config) (*Runtime, error) {
 	r.Metrics.NewGauge(prometheus.GaugeOpts{
 		Name: "veclog_build_info", Help: "Always 1. The label is the version of the node's executable.", ConstLabels: prometheus.Labels{"version": buildinfo.GetVersion()},
 	}).Set(1)
+	r.Panics = panics.NewRecorder(r.Name, r.Logger, r.Metrics)
 	if config.FaultInjection {
 		r.Faults = new(faults.Injector)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 )
@@ -82,7 +83,7 @@ func NewCollectionNotFound(name string) *Error {
 	return New(codes.NotFound, "collection %.80q does not exist", name)
 }
 
-// Convert classifies err. Whatever is not already an Error is a retryable failure of another node.
+// Convert classifies err. Whatever is neither an Error nor a contained panic is a retryable failure of another node.
 func Convert(err error) *Error {
 	if converted, ok := errors.AsType[*Error](err); ok {
 		return converted
@@ -90,6 +91,8 @@ func Convert(err error) *Error {
 	switch {
 	case errors.Is(err, context.DeadlineExceeded) || status.Code(err) == codes.DeadlineExceeded:
 		return New(codes.DeadlineExceeded, "%v", err)
+	case status.Code(err) == panics.Code:
+		return New(codes.Internal, "%s", status.Convert(err).Message())
 	case errors.Is(err, context.Canceled):
 		return New(codes.Canceled, "%v", err)
 	default:

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -68,4 +69,6 @@ type Cluster struct {
 	// RecallMeter is nil if recall is not measured.
 	RecallMeter *recallmeter.Meter
 	Logger      *slog.Logger
+	// Panics may be nil.
+	Panics *panics.Recorder
 }

@@ -62,7 +62,12 @@ func (f *fanOut[Response]) startCall(ctx context.Context, call *replicaCall, sel
 	send := f.query.Send
 	f.reader.goroutines.Go(func() {
 		defer cancel()
-		onEnd(f.sendCall(callContext, call, send, selection))
+		var response Response
+		err := f.reader.Panics.Contain(func() (err error) {
+			response, err = f.sendCall(callContext, call, send, selection)
+			return err
+		})
+		onEnd(response, err)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/searchstream"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
@@ -273,6 +274,9 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 	switch code {
 	case codes.InvalidArgument:
 		return apierror.NewInvalid("%s", status.Convert(err).Message())
+	case panics.Code:
+		// Every replica runs the same code, so another attempt would only repeat the panic.
+		return apierror.Convert(result.err)
 	case codes.Aborted:
 		return apierror.New(codes.DeadlineExceeded, "query node %q: %s", call.nodeName, status.Convert(err).Message())
 	case codes.OutOfRange:

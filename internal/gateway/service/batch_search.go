@@ -37,25 +37,26 @@ func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchR
 	reservations := admission.GetReservation(ctx).Split(len(request.Searches))
 	var startedCount, responseSize atomic.Int64
 	workers, workerContext := errgroup.WithContext(ctx)
-	for range concurrency {
-		workers.Go(func() (err error) {
-			for index := int(startedCount.Add(1)) - 1; index < len(results); index = int(startedCount.Add(1)) - 1 {
-				search := searches[index]
-				search.isInBatch = true
-				gate := getSearchGate(route, search.SearchRequest, admission.SearchIsInBatch)
-				if results[index], positions[index], err = r.runSearch(reservations[index].Attach(workerContext), route, search, gate); err != nil {
-					return prependSearchIndex(index, err)
-				}
-				if countCandidates(search.SearchRequest) > 0 {
-					// The candidates of all searches together could take most of the gateway's limit.
-					reservations[index].ShrinkPart(admission.RequestOverheadBytes + search.SizeVT() + results[index].GetMemorySize())
-				}
-				if err := encode.CheckResponseSize(int(responseSize.Add(int64(results[index].SizeVT())))); err != nil {
-					return err
-				}
+	runSearches := func() (err error) {
+		for index := int(startedCount.Add(1)) - 1; index < len(results); index = int(startedCount.Add(1)) - 1 {
+			search := searches[index]
+			search.isInBatch = true
+			gate := getSearchGate(route, search.SearchRequest, admission.SearchIsInBatch)
+			if results[index], positions[index], err = r.runSearch(reservations[index].Attach(workerContext), route, search, gate); err != nil {
+				return prependSearchIndex(index, err)
 			}
-			return nil
-		})
+			if countCandidates(search.SearchRequest) > 0 {
+				// The candidates of all searches together could take most of the gateway's limit.
+				reservations[index].ShrinkPart(admission.RequestOverheadBytes + search.SizeVT() + results[index].GetMemorySize())
+			}
+			if err := encode.CheckResponseSize(int(responseSize.Add(int64(results[index].SizeVT())))); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for range concurrency {
+		workers.Go(func() error { return r.Panics.Contain(runSearches) })
 	}
 	if err := workers.Wait(); err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/health/sensor"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
@@ -50,6 +51,7 @@ type Method struct {
 
 	name     string
 	logger   *slog.Logger
+	panics   *panics.Recorder
 	calls    *callstats.Method
 	outcomes sensor.Window
 	// slowCalls may be nil.
@@ -93,10 +95,16 @@ func (m *Method) Serve(ctx context.Context, request decode.Request) (_ Response,
 	}
 	ctx, cancel := context.WithDeadline(ctx, startTime.Add(timeout))
 	defer cancel()
+	var response Response
 	if m.Permission == security.Read {
 		ctx, _ = fanout.StartTrace(ctx)
+		err = m.panics.Contain(func() (err error) {
+			response, err = m.handle(ctx, request)
+			return err
+		})
+	} else {
+		response, err = m.handle(ctx, request)
 	}
-	response, err := m.handle(ctx, request)
 	if err == nil {
 		err = encode.CheckResponseSize(response.SizeVT())
 	} else if failure := apierror.Convert(err); failure.Code == codes.Unavailable && errors.Is(ctx.Err(), context.Canceled) {

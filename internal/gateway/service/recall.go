@@ -52,10 +52,13 @@ func (r recallSearcher) FindExactHits(ctx context.Context, schema *metapb.Collec
 		for index, query := range queries {
 			if answer := &answers[index]; answer.Err == nil {
 				searches.Go(func() {
-					var best searchResult
-					if best, answer.Err = r.findBestHits(stepContext, r.newReadRoute(schema), query, int(query.TopK), fanout.Query[nodeHits]{Shards: shards}); answer.Err == nil {
-						answer.Hits, _ = mergeHits([]hitList{{hits: answer.Hits}, {hits: best.hits}}, int(query.TopK), int(query.GroupSize))
-					}
+					answer.Err = r.Panics.Contain(func() error {
+						best, err := r.findBestHits(stepContext, r.newReadRoute(schema), query, int(query.TopK), fanout.Query[nodeHits]{Shards: shards})
+						if err == nil {
+							answer.Hits, _ = mergeHits([]hitList{{hits: answer.Hits}, {hits: best.hits}}, int(query.TopK), int(query.GroupSize))
+						}
+						return err
+					})
 				})
 			}
 		}

@@ -128,7 +128,7 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 	effort := r.RecallMeter.RaiseEffort(route.Schema.Id, query)
 	permit := gate.StartSearch(time.Now())
 	var best searchResult
-	err = r.runWeightedSearch(ctx, route, request.text, func(text *querypb.TextQuery) (err error) {
+	findHits := func(text *querypb.TextQuery) (err error) {
 		if text != nil {
 			// A call of the previous round may still read query.
 			query = query.CloneVT()
@@ -143,8 +143,9 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 			Shards: route.AllShards, Rows: reservation, ExpectedWait: permit.ExpectedWait, IsRefusable: !request.isInBatch,
 		})
 		return err
-	})
-	if err != nil {
+	}
+	// After a panic, too, the search must leave the gate's queue.
+	if err := r.Panics.Contain(func() error { return r.runWeightedSearch(ctx, route, request.text, findHits) }); err != nil {
 		gate.FinishSearch(time.Now(), permit, nil)
 		return nil, "", err
 	}

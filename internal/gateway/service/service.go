@@ -114,6 +114,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 	}
 	for name, method := range methods {
 		method.name, method.logger, method.calls = name, cluster.Logger, cluster.Metrics.Calls.GetMethod(name)
+		method.panics = cluster.Panics
 		if method.Permission == security.Read {
 			confirmSchemaErrors(cluster, method)
 		}

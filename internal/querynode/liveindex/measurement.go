@@ -91,7 +91,10 @@ func (g *codebookLists) runMeasuredSearches(ctx context.Context, shardIndexes []
 		buffers.SetUnitRows(g.rowNorms.hasOnlyUnitRows())
 		buffers.runBlocking = func(read func()) { read() }
 		for index := start; index < end; index++ {
-			if err := buffers.guardReads(views.slots, func() error { return search(buffers.Searcher, views.slots, index) }); err != nil {
+			// A calibration repeats the vectors of users' searches, and so can meet the same bugs.
+			if err := g.collection.Panics.Contain(func() error {
+				return buffers.guardReads(views.slots, func() error { return search(buffers.Searcher, views.slots, index) })
+			}); err != nil {
 				return err
 			}
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -27,8 +28,9 @@ import (
 type Config struct {
 	NodeName string
 	Objects  objectstore.Store
-	// Faults may be nil.
+	// Faults and Panics may be nil.
 	Faults *faults.Injector
+	Panics *panics.Recorder
 	// UpdateIndex is metastore.Store.UpdateIndex.
 	UpdateIndex func(ctx context.Context, collectionID uint64, update func(*metapb.Index) (isChanged bool)) error
 	Logger      *slog.Logger

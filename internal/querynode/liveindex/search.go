@@ -58,7 +58,7 @@ type searcher struct {
 	views       postings.Views
 	// slots is indexed by shard, and valid for those of views.
 	slots []postings.Slot
-	// isInterrupted is set once a read error has left the buffers in an unknown state.
+	// isInterrupted is set once a read error or a panic has left the buffers in an unknown state.
 	isInterrupted bool
 }
 
@@ -200,10 +200,15 @@ func (s *Search) GetWork() Work { return s.work }
 
 // End lets the lists reclaim what the search could read.
 func (s *Search) End() {
-	s.searcher.Reset()
-	clear(s.searcher.views)
-	s.searcher.runBlocking = nil
+	if s.loadEpoch != nil {
+		s.loadEpoch.EndRead()
+	}
+	if !s.searcher.isInterrupted {
+		s.searcher.Reset()
+		clear(s.searcher.views)
+		s.searcher.runBlocking = nil
+	}
 	s.layers.returnSearcher(s.searcher)
 	s.searchEpoch.EndRead()
-	s.searchEpoch = nil
+	s.searchEpoch, s.loadEpoch = nil, nil
 }

@@ -5,10 +5,15 @@ import (
 	"context"
 	"runtime"
 	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/panics"
 )
 
 // yieldCheckInterval is the number of calls of Yield that share one reading of the clock.
 const yieldCheckInterval = 4
+
+// FaultReadStep is the fault injection point before a read takes or yields a core.
+const FaultReadStep = "read.step"
 
 // Job is one read. It uses either AcquireCore, any number of times and concurrently, or Run, once.
 type Job struct {
@@ -31,6 +36,7 @@ type Job struct {
 	isLong, isAborted bool
 	// isCostly is set by DeclareCostly, or once work of Run has passed costlyRunTime. hasRun is set by Run.
 	isCostly, isRefused, hasRun bool
+	isFinished                  bool
 }
 
 // Core is the right to compute on one core, or a request for it. Only one goroutine may use it.
@@ -86,11 +92,15 @@ type Usage struct {
 	WaitTime time.Duration
 }
 
-// Finish ends the job.
+// Finish ends the job. A further call only returns the usage again, so a caller can also defer it.
 func (j *Job) Finish() Usage {
 	s := j.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if j.isFinished {
+		return Usage{j.runTime, j.waitTime}
+	}
+	j.isFinished = true
 	if j.isLong {
 		j.state.longJobCount--
 	}
@@ -105,15 +115,26 @@ func (j *Job) Finish() Usage {
 
 // AcquireCore fails if ctx ends first. Otherwise the caller must call Release.
 func (j *Job) AcquireCore(ctx context.Context) (*Core, error) {
+	j.injectFault()
 	core := &Core{job: j, outcome: make(chan error, 1)}
 	return core, core.waitForOutcome(ctx)
 }
 
 // Run calls work with a core, on a thread with a lowered priority unless most cores are idle. It fails without calling it
 // if the job's context ends first, or its deadline is too near. It returns ErrOverloaded if it has refused the job, and aborted work.
+// A panic of work continues on the caller's goroutine.
 func (j *Job) Run(work func(*Core)) error {
 	j.hasRun = true
-	if err := j.runOrRepeat(work); err != nil || !j.isRefused {
+	var caught *panics.Error
+	err := j.runOrRepeat(func(core *Core) {
+		if caught == nil {
+			caught = panics.Catch(func() { work(core) })
+		}
+	})
+	if caught != nil {
+		panic(caught)
+	}
+	if err != nil || !j.isRefused {
 		return err
 	}
 	return ErrOverloaded
@@ -186,8 +207,16 @@ func (c *Core) cancelRequest() (wasWaiting bool) {
 // Yield lets other jobs run once the time slice has ended. If the job's context ends
 // meanwhile, it returns without a core. It is cheap enough to call for each row that a filter evaluates.
 func (c *Core) Yield() {
+	c.job.injectFault()
 	if c.yieldCount++; c.yieldCount%yieldCheckInterval == 0 && c.isGranted && c.hasUsedTimeSlice() {
 		c.endTimeSlice()
+	}
+}
+
+// injectFault spares the jobs without a collection, which build indexes.
+func (j *Job) injectFault() {
+	if injector := j.scheduler.Faults; injector != nil && j.class.CollectionID != 0 {
+		_ = injector.Inject(j.ctx, FaultReadStep, "") // A step cannot fail, but it can wait or panic.
 	}
 }
 

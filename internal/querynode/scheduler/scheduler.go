@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 )
 
@@ -48,6 +49,9 @@ type Class struct {
 
 // Scheduler grants a fixed number of cores.
 type Scheduler struct {
+	// Faults may be nil. It must be set before the first job.
+	Faults *faults.Injector
+
 	coreCount int
 	timeSlice time.Duration
 	// readThreadUsage is processors.ReadThreadUsage, except in tests.

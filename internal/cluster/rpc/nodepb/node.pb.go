@@ -388,8 +388,10 @@ type NodeHealth struct {
 	EtcdVoterCount uint32 `protobuf:"varint,40,opt,name=etcd_voter_count,json=etcdVoterCount,proto3" json:"etcd_voter_count,omitempty"`
 	// Set by a meta node that is the only voter: those of its --meta-endpoints that do not answer, for which its next start would wait.
 	SilentMetaEndpoints []string `protobuf:"bytes,41,rep,name=silent_meta_endpoints,json=silentMetaEndpoints,proto3" json:"silent_meta_endpoints,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A read has panicked on this gateway or query node within the last hour.
+	HasRecentReadPanic bool `protobuf:"varint,50,opt,name=has_recent_read_panic,json=hasRecentReadPanic,proto3" json:"has_recent_read_panic,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -539,6 +541,13 @@ func (x *NodeHealth) GetSilentMetaEndpoints() []string {
 		return x.SilentMetaEndpoints
 	}
 	return nil
+}
+
+func (x *NodeHealth) GetHasRecentReadPanic() bool {
+	if x != nil {
+		return x.HasRecentReadPanic
+	}
+	return false
 }
 
 type ShardID struct {
@@ -964,7 +973,7 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x12GetMetricsResponse\x12\x1a\n" +
 	"\bfamilies\x18\x01 \x03(\fR\bfamilies\x124\n" +
 	"\x16anonymous_memory_bytes\x18\x02 \x01(\x04R\x14anonymousMemoryBytes\"\x12\n" +
-	"\x10GetHealthRequest\"\xd9\x06\n" +
+	"\x10GetHealthRequest\"\x8c\a\n" +
 	"\n" +
 	"NodeHealth\x12\x1d\n" +
 	"\n" +
@@ -986,7 +995,8 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x10erasure_delay_ns\x18$ \x01(\x03R\x0eerasureDelayNs\x120\n" +
 	"\x14corrupt_segment_keys\x18% \x03(\tR\x12corruptSegmentKeys\x12(\n" +
 	"\x10etcd_voter_count\x18( \x01(\rR\x0eetcdVoterCount\x122\n" +
-	"\x15silent_meta_endpoints\x18) \x03(\tR\x13silentMetaEndpoints\"D\n" +
+	"\x15silent_meta_endpoints\x18) \x03(\tR\x13silentMetaEndpoints\x121\n" +
+	"\x15has_recent_read_panic\x182 \x01(\bR\x12hasRecentReadPanic\"D\n" +
 	"\aShardID\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\"D\n" +

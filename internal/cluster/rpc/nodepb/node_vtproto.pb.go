@@ -169,6 +169,7 @@ func (m *NodeHealth) CloneVT() *NodeHealth {
 	r.HasLostFailingShards = m.HasLostFailingShards
 	r.ErasureDelayNs = m.ErasureDelayNs
 	r.EtcdVoterCount = m.EtcdVoterCount
+	r.HasRecentReadPanic = m.HasRecentReadPanic
 	if rhs := m.UnreachableNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -634,6 +635,9 @@ func (this *NodeHealth) EqualVT(that *NodeHealth) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasRecentReadPanic != that.HasRecentReadPanic {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1155,6 +1159,18 @@ func (m *NodeHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRecentReadPanic {
+		i--
+		if m.HasRecentReadPanic {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.SilentMetaEndpoints) > 0 {
 		for iNdEx := len(m.SilentMetaEndpoints) - 1; iNdEx >= 0; iNdEx-- {
@@ -1871,6 +1887,9 @@ func (m *NodeHealth) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasRecentReadPanic {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3060,6 +3079,26 @@ func (m *NodeHealth) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SilentMetaEndpoints = append(m.SilentMetaEndpoints, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRecentReadPanic", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRecentReadPanic = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4942,6 +4981,26 @@ func (m *NodeHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SilentMetaEndpoints = append(m.SilentMetaEndpoints, stringValue)
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRecentReadPanic", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRecentReadPanic = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
