@@ -19,6 +19,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker/load"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -161,8 +162,12 @@ func TestObjectTransferReachesOnlyItsOwnCollection(t *testing.T) {
 		change(settings.Schema)
 		encoded, err := settings.MarshalVT()
 		require.NoError(t, err)
-		return transfer.BeginRestore(t.Context(), &veclogv1.BeginRestoreRequest{Settings: encoded, Source: "test"})
+		return transfer.BeginRestore(t.Context(), &veclogv1.BeginRestoreRequest{Settings: encoded, Source: "test", FeatureVersion: uint32(feature.Latest)})
 	}
+	encodedSettings, err := record.Settings.MarshalVT()
+	require.NoError(t, err)
+	_, err = transfer.BeginRestore(t.Context(), &veclogv1.BeginRestoreRequest{Settings: encodedSettings, Source: "earlier release"})
+	require.ErrorContains(t, err, "run `veclog restore` of the cluster's release")
 	_, err = beginRestore(func(schema *metapb.Collection) { schema.ShardCount = 0 })
 	require.ErrorContains(t, err, "shard_count: value is 0")
 	begun, err := beginRestore(func(schema *metapb.Collection) { schema.Name = "copy" })

@@ -291,9 +291,7 @@ func TestCopiesOfACollectionKeepItsRetentionAndTombstones(t *testing.T) {
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	output, err := cluster.RunCommand("backup", "--to", "file://"+backupDirectory)
 	require.NoError(t, err, output)
-	harness.WaitUntil(t, "the bucket records the retention", func() bool {
-		return slices.ContainsFunc(slices.Collect(maps.Keys(readStoredObjects(t, cluster))), func(key string) bool { return strings.Contains(key, "tombstone-settings/") })
-	})
+	collection.Flush()
 	for _, source := range []string{backupDirectory, filepath.Join(cluster.DataDirectory, "objects")} {
 		if source != backupDirectory {
 			cluster.StopNodes("flush")

@@ -1384,9 +1384,11 @@ type BeginRestoreRequest struct {
 	// An encoded veclog.meta.CollectionSettings.
 	Settings []byte `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Identifies the data, in up to 256 bytes. An unfinished restore with the same name and source is continued.
-	Source        string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// The highest feature version whose settings the caller reads from its source. From version 6 on, a cluster refuses a lower one.
+	FeatureVersion uint32 `protobuf:"varint,3,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BeginRestoreRequest) Reset() {
@@ -1431,6 +1433,13 @@ func (x *BeginRestoreRequest) GetSource() string {
 		return x.Source
 	}
 	return ""
+}
+
+func (x *BeginRestoreRequest) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
 }
 
 type BeginRestoreResponse struct {
@@ -9087,10 +9096,11 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\fRestoreState\x12)\n" +
 	"\x10completed_source\x18\x01 \x01(\tR\x0fcompletedSource\x12+\n" +
 	"\x11unfinished_source\x18\x02 \x01(\tR\x10unfinishedSource\x12)\n" +
-	"\x10unfinished_names\x18\x03 \x03(\tR\x0funfinishedNames\"I\n" +
+	"\x10unfinished_names\x18\x03 \x03(\tR\x0funfinishedNames\"r\n" +
 	"\x13BeginRestoreRequest\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\fR\bsettings\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\tR\x06source\"f\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12'\n" +
+	"\x0ffeature_version\x18\x03 \x01(\rR\x0efeatureVersion\"f\n" +
 	"\x14BeginRestoreResponse\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12)\n" +
 	"\x10committed_shards\x18\x02 \x03(\rR\x0fcommittedShards\"\x9b\x01\n" +

@@ -99,6 +99,27 @@ func (r *checkpointRecorder) followAliases(ctx context.Context) {
 	}
 }
 
+// followSettings stores a collection's settings once, and again after each change, until ctx ends. It runs on the owner of shard 0.
+func (r *checkpointRecorder) followSettings(ctx context.Context, schema *metapb.Collection) {
+	catalog, id := r.node.runtime.Catalog, schema.Id
+	for state, err := catalog.GetState(), error(nil); err == nil && state.Collections[id] != nil; {
+		if r.node.retryOperation(ctx, "record_settings", schema.Name, func(ctx context.Context) error {
+			return r.writer.WriteSettings(ctx, state, id, state.Revision)
+		}) != nil {
+			return
+		}
+		if follower, exists := r.followers.Load(id); exists {
+			follower.(*checkpointFollower).updateNeeded.Notify()
+		}
+		stored := state
+		state, err = catalog.WaitUntil(ctx, func(next *metastore.CatalogState) bool {
+			// Below feature version 6, a removal leaves no revision.
+			isRemoved := next.Schedules[id] == nil && stored.Schedules[id] != nil || next.TextIndexes[id] == nil && stored.TextIndexes[id] != nil
+			return isRemoved || next.SettingsRevisions[id] > stored.Revision || next.FeatureVersion > stored.FeatureVersion
+		})
+	}
+}
+
 // checkpointFollower is the state of one call of followCheckpoints.
 type checkpointFollower struct {
 	tracker      *completeness.Tracker
@@ -120,8 +141,8 @@ func (r *checkpointRecorder) watchManifests(ctx context.Context) {
 	})
 }
 
-// followCheckpoints records a collection's checkpoints once, and again whenever they rise, until ctx ends. It runs on the
-// owner of shard 0, and makes no request while the collection is idle.
+// followCheckpoints records a collection's checkpoints once, and again whenever they rise or its settings change, until
+// ctx ends. It runs on the owner of shard 0, and makes no request while the collection is idle.
 func (r *checkpointRecorder) followCheckpoints(ctx context.Context, collection *ownedCollection) {
 	select {
 	case <-collection.schemaStored:
@@ -144,13 +165,15 @@ func (r *checkpointRecorder) followCheckpoints(ctx context.Context, collection *
 		})
 	})
 	var recordedCheckpoints []uint64
-	var recordedMillis int64
+	var recordedMillis, recordedRevision int64
 	for {
 		if tracker.AdvanceTime(time.Now(), func() ([]uint64, error) { return r.sampleHeads(ctx, schema) }) != nil {
 			updateNeeded.Notify()
 		}
-		if checkpoints, millis := tracker.GetProgress(); millis != recordedMillis || !slices.Equal(checkpoints, recordedCheckpoints) {
-			recordedCheckpoints, recordedMillis = checkpoints, millis
+		checkpoints, millis := tracker.GetProgress()
+		settingsRevision := completeness.GetRecordedRevision(runtime.Catalog.GetState(), schema.Id)
+		if millis != recordedMillis || !slices.Equal(checkpoints, recordedCheckpoints) || settingsRevision > recordedRevision {
+			recordedCheckpoints, recordedMillis, recordedRevision = checkpoints, millis, settingsRevision
 			r.storeCheckpointRecord(ctx, schema, checkpoints, millis)
 		}
 		if wait.Sleep(ctx, recordInterval) != nil || updateNeeded.Wait(ctx) != nil {
@@ -160,11 +183,13 @@ func (r *checkpointRecorder) followCheckpoints(ctx context.Context, collection *
 }
 
 func (r *checkpointRecorder) storeCheckpointRecord(ctx context.Context, schema *metapb.Collection, checkpoints []uint64, completeUnixMillis int64) {
+	// writeRecord reads this catalog or a later one.
+	settingsRevision := completeness.GetRecordedRevision(r.node.runtime.Catalog.GetState(), schema.Id)
 	err := r.node.retryOperation(ctx, recordOperation, schema.Name, func(ctx context.Context) error {
 		return r.writeRecord(ctx, schema.Id, checkpoints, completeUnixMillis)
 	})
 	if err == nil {
-		err = r.node.runtime.Meta.PutRecordedCheckpoints(ctx, schema.Id, checkpoints)
+		err = r.node.runtime.Meta.PutRecordedCheckpoints(ctx, schema.Id, &metapb.RecordedCheckpoints{Checkpoints: checkpoints, SettingsRevision: settingsRevision})
 	}
 	if err != nil {
 		r.node.reportFailure(ctx, recordOperation, schema.Name, err)

@@ -49,8 +49,7 @@ func (n *flushNode) startWorker(ctx context.Context, collection *ownedCollection
 	collection.writers.Go(func() { w.runEpochs(ctx) })
 	if id.Index == 0 {
 		collection.writers.Go(func() { n.records.followCheckpoints(ctx, collection) })
-		collection.writers.Go(func() { n.snapshots.RecordSchedule(ctx, collection.schema) })
-		collection.writers.Go(func() { n.snapshots.RecordTombstoneRetention(ctx, collection.schema) })
+		collection.writers.Go(func() { n.records.followSettings(ctx, collection.schema) })
 	}
 	return w
 }

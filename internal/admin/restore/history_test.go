@@ -53,6 +53,8 @@ type modelCluster struct {
 	acknowledgementTimes map[shard.ID][]int64
 	flushes              []modelFlush
 	dropTimes            map[uint64]int64
+	// settings holds the catalog's fields that describe settings.
+	settings metastore.CatalogState
 }
 
 type modelFlush struct {
@@ -119,7 +121,9 @@ func (objects objectMap) listKeys(prefix string) []string {
 }
 
 func (c *modelCluster) getCatalogState() *metastore.CatalogState {
-	return &metastore.CatalogState{Revision: c.revision, CollectionsRevision: c.revision, Collections: c.collections}
+	state := c.settings
+	state.Revision, state.CollectionsRevision, state.Collections = c.revision, c.revision, c.collections
+	return &state
 }
 
 func (c *modelCluster) createCollection(name string) uint64 {

@@ -2,11 +2,14 @@ package restore
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
@@ -14,49 +17,44 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
-// readSettings adds the indexes, the schedule and the tombstone retention that a cluster's store records for each collection. No row
-// depends on them, so a lost document is only a warning.
+// readSettings adds the settings that a cluster's store records for each collection. It follows readRecords, because documents only
+// get later.
 func (s *sourceInspector) readSettings(ctx context.Context) error {
 	for _, collection := range s.collections {
-		if err := s.readCollectionSettings(ctx, collection); err != nil {
-			return err
+		revisions := bucket.SettingRevisions{Required: collection.record.SettingsRevision}
+		for _, setting := range bucket.Settings {
+			isStored, err := shardcopy.RetryWithResult(ctx, func() (bool, error) {
+				return setting.Read(ctx, s.config.Source, collection.settings, revisions)
+			})
+			if bucket.IsMissingOrCorrupt(err) {
+				s.reportLostSetting(collection, setting, err)
+			} else if err != nil {
+				return err
+			}
+			if setting.Name == bucket.TombstoneSetting.Name {
+				collection.hasTombstoneSetting = isStored
+			}
 		}
 	}
 	return nil
 }
 
-func (s *sourceInspector) readCollectionSettings(ctx context.Context, collection *sourceCollection) error {
-	source, id, settings := s.config.Source, collection.schema.ID, collection.settings
-	for _, setting := range []struct {
-		warning string
-		read    func() error
-	}{
-		{"may lack its index; add it with `veclog index create`", func() (err error) {
-			if settings.Index, err = bucket.ReadIndexSetting(ctx, source, id); err == nil && settings.Index != nil && settings.Index.Codebook == nil {
-				settings.Index.Codebook = collection.findCodebook(ctx, source)
-			}
-			return err
-		}},
-		{"may lack its text index; add it with `veclog text-index create`", func() (err error) {
-			settings.TextIndex, err = bucket.ReadTextIndexSetting(ctx, source, id)
-			return err
-		}},
-		{"may lack its snapshot schedule; set it with `veclog snapshot schedule`", func() (err error) {
-			settings.Schedule, err = bucket.ReadScheduleSetting(ctx, source, id)
-			return err
-		}},
-		{"gets the tombstone retention of its creation; set it with `veclog collection tombstone-retention`", func() error {
-			retention, err := bucket.ReadTombstoneSetting(ctx, source, settings.Schema)
-			if err == nil {
-				settings.Schema.TombstoneRetentionNs = int64(retention)
-			}
-			return err
-		}},
-	} {
-		if err := shardcopy.Retry(ctx, setting.read); bucket.IsMissingOrCorrupt(err) {
-			s.addWarning("Collection %q %s: %v", collection.schema.Name, setting.warning, err)
-		} else if err != nil {
-			return err
+func (s *sourceInspector) reportLostSetting(collection *sourceCollection, setting bucket.Setting, cause error) {
+	setting.ReplaceLost(collection.settings)
+	s.addGap("collection %q has lost its latest %s (%v); after a restore, %s", collection.schema.Name, setting.Name, cause, setting.Remedy)
+}
+
+// completeSettings derives from the segments what the documents of earlier releases lack. Below feature version 6, no record shows
+// that a setting is missing, but a collection accepts versions only while it has a tombstone retention.
+func (s *sourceInspector) completeSettings(ctx context.Context) error {
+	for _, collection := range s.collections {
+		schema := collection.settings.Schema
+		hasWrittenVersions := !schema.HasInitialVersions && slices.ContainsFunc(collection.segments, manifest.HaveVersions)
+		if hasWrittenVersions && schema.TombstoneRetentionNs == 0 && !collection.hasTombstoneSetting {
+			s.reportLostSetting(collection, bucket.TombstoneSetting, errors.New("its rows have versions, but the source records no retention"))
+		}
+		if index := collection.settings.Index; index != nil && index.Codebook == nil {
+			index.Codebook = collection.findCodebook(ctx, s.config.Source)
 		}
 	}
 	return nil

@@ -38,6 +38,8 @@ type sourceCollection struct {
 	// statistics holds those of the newest stored manifest of each shard.
 	statistics []manifest.Statistics
 	settings   *metapb.CollectionSettings
+	// hasTombstoneSetting means that the source records a tombstone retention besides that of the schema.
+	hasTombstoneSetting bool
 	// snapshot is nil if the segments are the newest that a cluster's store has.
 	snapshot *bucket.Snapshot
 }
@@ -60,7 +62,9 @@ func inspectSource(ctx context.Context, config Config) (*sourcePlan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the source is not a readable veclog object store: %w", err)
 	}
-	steps := []func(context.Context) error{s.readIdentity, s.readCatalog, s.selectCollections, s.readRecords, s.verifyCollections, s.readSettings, s.readAliases}
+	steps := []func(context.Context) error{
+		s.readIdentity, s.readCatalog, s.selectCollections, s.readRecords, s.readSettings, s.verifyCollections, s.completeSettings, s.readAliases,
+	}
 	if isBackupStore {
 		steps = []func(context.Context) error{s.selectBackup, s.verifyCollections}
 	} else if s.unsealedDropID, err = s.findUnsealedDrop(ctx); err != nil {

@@ -156,7 +156,8 @@ func (t *targetCollection) beginRestore(ctx context.Context, config Config) erro
 	}
 	encoded, err := t.buildSettings().MarshalVT()
 	if err == nil {
-		t.restore, err = config.Target.GetObjectTransfer().BeginRestore(ctx, &veclogv1.BeginRestoreRequest{Settings: encoded, Source: t.restoreSource})
+		request := &veclogv1.BeginRestoreRequest{Settings: encoded, Source: t.restoreSource, FeatureVersion: uint32(feature.Latest)}
+		t.restore, err = config.Target.GetObjectTransfer().BeginRestore(ctx, request)
 	}
 	return err
 }

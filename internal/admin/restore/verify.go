@@ -28,9 +28,13 @@ func (c *sourceCollection) getShard(store objectstore.Store, index int) bucket.S
 	return bucket.NewShard(store, c.settings.Schema, uint32(index))
 }
 
-// getFingerprint returns a text that differs between collections, and between two states of one collection.
+// getFingerprint returns a text that differs between collections, and between two states of one collection's rows or settings.
+// It omits what an index derives from the rows.
 func (c *sourceCollection) getFingerprint() string {
-	digest := xxhash.New()
+	digest, settings := xxhash.New(), c.settings
+	fmt.Fprintf(digest, "%d %v %q %q %d %d\n", settings.Schema.TombstoneRetentionNs, settings.Index.GetTargetRecall(),
+		settings.TextIndex.GetAttributes(), settings.TextIndex.GetLanguage(), settings.Schedule.GetIntervalMs(), settings.Schedule.GetRetentionMs())
+	_, _ = digest.Write(settings.ImportHistory) // Never fails.
 	for _, segments := range c.segments {
 		for _, entry := range segments {
 			fmt.Fprintln(digest, entry.Checksum)

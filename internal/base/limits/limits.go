@@ -32,6 +32,8 @@ const (
 	MaxMessageSize = 64 << 20
 	// MaxSnapshotCount is the limit on the snapshots under one collection name. A schedule may keep half as many.
 	MaxSnapshotCount = 512
+	// MaxTombstoneRetention is the limit on the tombstone_retention of a collection.
+	MaxTombstoneRetention = 100 * 365 * 24 * time.Hour
 	// MaxObjectReadSize is the limit on the bytes of one ReadSnapshotObject call.
 	MaxObjectReadSize = 4 << 20
 	// QueryShardBytes is the memory that an empty shard takes on a query node. It limits the shards of a cluster.

@@ -53,6 +53,11 @@ type CatalogState struct {
 	ImportHistories map[uint64][]byte
 	// ChangedTombstoneRetentions overrides the values in Collections. GetTombstoneRetention combines both.
 	ChangedTombstoneRetentions map[uint64]time.Duration
+	// SettingsRevisions holds the revision of the last change of GetSettings, apart from the progress of an index. It lacks a collection
+	// that has always had only the settings of its schema. Below feature version 6, it misses removals and changes of target_recall.
+	SettingsRevisions map[uint64]int64
+	// UnverifiedWriteStates holds the collections whose logs may have a later write fence than WriteStates, which must not change meanwhile.
+	UnverifiedWriteStates map[uint64]bool
 	// WriteStates lacks a collection that has always been writable.
 	WriteStates map[uint64]*metapb.WriteState
 	// Fenced holds the collections that `veclog recover` has begun to replace. They acknowledge no write.
@@ -165,6 +170,8 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		changed:             make(chan struct{}),
 
 		ChangedTombstoneRetentions: map[uint64]time.Duration{},
+		SettingsRevisions:          map[uint64]int64{},
+		UnverifiedWriteStates:      map[uint64]bool{},
 	}
 	for _, addEntry := range entries {
 		addEntry(state)
@@ -238,14 +245,14 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 			return nil, err
 		}
 		index := &metapb.Index{}
-		return func(s *CatalogState) { s.Indexes[id] = index }, index.UnmarshalVT(value)
+		return addSetting(id, createRevision, func(s *CatalogState) { s.Indexes[id] = index }), index.UnmarshalVT(value)
 	case textIndexPrefix:
 		id, err := parseCollectionID(name)
 		index := &metapb.TextIndex{}
-		return func(s *CatalogState) { s.TextIndexes[id] = index }, errors.Join(err, index.UnmarshalVT(value))
+		return addSetting(id, createRevision, func(s *CatalogState) { s.TextIndexes[id] = index }), errors.Join(err, index.UnmarshalVT(value))
 	case importHistoryPrefix:
 		id, err := parseCollectionID(name)
-		return func(s *CatalogState) { s.ImportHistories[id] = value }, err
+		return addSetting(id, revision, func(s *CatalogState) { s.ImportHistories[id] = value }), err
 	case recoveryFencePrefix:
 		id, err := parseCollectionID(name)
 		return func(s *CatalogState) { s.Fenced[id] = true }, err
@@ -265,11 +272,18 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 	case schedulePrefix:
 		id, err := parseCollectionID(name)
 		schedule := &metapb.SnapshotSchedule{}
-		return func(s *CatalogState) { s.Schedules[id] = schedule }, errors.Join(err, schedule.UnmarshalVT(value))
+		return addSetting(id, revision, func(s *CatalogState) { s.Schedules[id] = schedule }), errors.Join(err, schedule.UnmarshalVT(value))
 	case tombstoneRetentionPrefix:
 		id, idErr := parseCollectionID(name)
 		nanoseconds, err := strconv.ParseInt(string(value), 10, 64)
-		return func(s *CatalogState) { s.ChangedTombstoneRetentions[id] = time.Duration(nanoseconds) }, errors.Join(idErr, err)
+		addRetention := func(s *CatalogState) { s.ChangedTombstoneRetentions[id] = time.Duration(nanoseconds) }
+		return addSetting(id, revision, addRetention), errors.Join(idErr, err)
+	case settingChangePrefix:
+		id, err := parseCollectionID(name)
+		return addSetting(id, revision, ignoreEntry), err
+	case unverifiedWriteStatePrefix:
+		id, err := parseCollectionID(name)
+		return func(s *CatalogState) { s.UnverifiedWriteStates[id] = true }, err
 	case writeStatePrefix:
 		id, err := parseCollectionID(name)
 		state := &metapb.WriteState{}

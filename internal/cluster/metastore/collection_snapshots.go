@@ -118,7 +118,7 @@ func (r SnapshotStore) BeginSnapshot(ctx context.Context, collectionID uint64, r
 			return err
 		}
 		record = requested.CloneVT()
-		record.Id, record.Settings, record.ExpireUnixMs = id, next.readState.getSettings(collectionID), r.store.readWallClock().Add(incompleteSnapshotLifetime).UnixMilli()
+		record.Id, record.Settings, record.ExpireUnixMs = id, next.readState.GetSettings(collectionID), r.store.readWallClock().Add(incompleteSnapshotLifetime).UnixMilli()
 		schema := record.GetSchema()
 		schema.InitialPositions = nil
 		others := next.readState.ListSnapshotsByName(schema.Name)
@@ -234,6 +234,7 @@ func (r SnapshotStore) SetSchedule(ctx context.Context, collectionID uint64, sch
 	_, err := r.commitCall(ctx, func(next *change) error {
 		if key := formatCollectionKey(schedulePrefix, collectionID); schedule == nil {
 			next.deleteKey(key)
+			next.recordSettingChange(collectionID)
 		} else {
 			next.putMessage(key, schedule)
 		}

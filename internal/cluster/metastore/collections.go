@@ -108,7 +108,7 @@ const AnyCollectionID uint64 = 0
 // buildDropOperations returns the write of a tombstone and the deletions that accompany it.
 func buildDropOperations(collectionID uint64) []clientv3.Op {
 	operations := []clientv3.Op{clientv3.OpPut(formatCollectionKey(tombstonePrefix, collectionID), "")}
-	for _, prefix := range []string{manifestPrefix, fencePrefix, recoveryFencePrefix, indexPrefix, textIndexPrefix, recordedPrefix, schedulePrefix, tombstoneRetentionPrefix, restorePrefix, restoreSourcePrefix, importPrefix, importHistoryPrefix, writeStatePrefix, mirrorCheckpointPrefix} {
+	for _, prefix := range perCollectionPrefixes {
 		operations = append(operations, clientv3.OpDelete(formatCollectionKey(prefix, collectionID), clientv3.WithPrefix()))
 	}
 	return operations

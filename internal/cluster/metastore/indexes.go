@@ -18,7 +18,7 @@ func (c *Catalog) CreateIndex(ctx context.Context, collectionID uint64, targetRe
 		if next.readState.Dropped[collectionID] {
 			return fmt.Errorf("collection %s: %w", shard.FormatCollectionID(collectionID), ErrNotFound)
 		}
-		return c.store.replaceIndex(ctx, next, collectionID, func(index *metapb.Index) (*metapb.Index, bool) {
+		return c.changeIndexSetting(ctx, next, collectionID, func(index *metapb.Index) (*metapb.Index, bool) {
 			if index == nil {
 				index = &metapb.Index{Id: newID}
 			}
@@ -33,8 +33,17 @@ func (c *Catalog) CreateIndex(ctx context.Context, collectionID uint64, targetRe
 // DropIndex deletes the index of a collection, if it has one.
 func (c *Catalog) DropIndex(ctx context.Context, collectionID uint64) error {
 	_, err := c.commitCall(ctx, func(next *change) error {
-		return c.store.replaceIndex(ctx, next, collectionID, func(index *metapb.Index) (*metapb.Index, bool) { return nil, index != nil })
+		return c.changeIndexSetting(ctx, next, collectionID, func(index *metapb.Index) (*metapb.Index, bool) { return nil, index != nil })
 	})
+	return err
+}
+
+// changeIndexSetting is replaceIndex for the call of a user.
+func (c *Catalog) changeIndexSetting(ctx context.Context, next *change, collectionID uint64, replace func(*metapb.Index) (*metapb.Index, bool)) error {
+	err := c.store.replaceIndex(ctx, next, collectionID, replace)
+	if len(next.writes) > 0 {
+		next.recordSettingChange(collectionID)
+	}
 	return err
 }
 

@@ -31,6 +31,10 @@ const (
 	tombstoneRetentionPrefix = catalogPrefix + "tombstone-retentions/"
 	// importHistoryPrefix holds the inputs that `veclog import` has written to each collection.
 	importHistoryPrefix = catalogPrefix + "import-histories/"
+	// settingChangePrefix records the revision of the last change of a collection's settings that their own keys do not show.
+	settingChangePrefix = catalogPrefix + "setting-changes/"
+	// unverifiedWriteStatePrefix holds the collections whose write fences have not been read since a rebuild of the metadata.
+	unverifiedWriteStatePrefix = catalogPrefix + "unverified-write-states/"
 	// writeStatePrefix holds the collections that have been the source of a switch, or a standby.
 	writeStatePrefix = catalogPrefix + "write-states/"
 	// aliasAnnouncementPrefix holds the names of the aliases that are about to be switched or deleted.
@@ -56,6 +60,13 @@ const (
 	// The version of callCounterKey selects the key of the next call.
 	callCounterKey = "/veclog/call-counter"
 )
+
+// perCollectionPrefixes are followed by a collection ID. A tombstone deletes their keys.
+var perCollectionPrefixes = []string{
+	manifestPrefix, fencePrefix, recoveryFencePrefix, indexPrefix, textIndexPrefix, recordedPrefix, schedulePrefix, tombstoneRetentionPrefix,
+	restorePrefix, restoreSourcePrefix, importPrefix, importHistoryPrefix, writeStatePrefix, mirrorCheckpointPrefix, settingChangePrefix,
+	unverifiedWriteStatePrefix,
+}
 
 func formatCollectionKey(prefix string, collectionID uint64) string {
 	return prefix + shard.FormatCollectionID(collectionID)

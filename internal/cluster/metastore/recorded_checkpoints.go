@@ -9,8 +9,8 @@ import (
 )
 
 // PutRecordedCheckpoints notes that the bucket holds a record of checkpoints. It does nothing for a dropped collection.
-func (s *Store) PutRecordedCheckpoints(ctx context.Context, collectionID uint64, checkpoints []uint64) error {
-	value, err := (&metapb.RecordedCheckpoints{Checkpoints: checkpoints}).MarshalVT()
+func (s *Store) PutRecordedCheckpoints(ctx context.Context, collectionID uint64, recorded *metapb.RecordedCheckpoints) error {
+	value, err := recorded.MarshalVT()
 	if err != nil {
 		return err
 	}
@@ -21,11 +21,11 @@ func (s *Store) PutRecordedCheckpoints(ctx context.Context, collectionID uint64,
 	return err
 }
 
-// GetRecordedCheckpoints returns the last value of PutRecordedCheckpoints, or nil.
-func (s *Store) GetRecordedCheckpoints(ctx context.Context, collectionID uint64) ([]uint64, error) {
+// GetRecordedCheckpoints returns the last value of PutRecordedCheckpoints, or an empty one.
+func (s *Store) GetRecordedCheckpoints(ctx context.Context, collectionID uint64) (*metapb.RecordedCheckpoints, error) {
 	recorded := &metapb.RecordedCheckpoints{}
 	err := s.etcd.readMessage(ctx, formatCollectionKey(recordedPrefix, collectionID), recorded)
-	return recorded.Checkpoints, err
+	return recorded, err
 }
 
 // readMessage leaves message unchanged if key is absent.

@@ -125,7 +125,7 @@ func (r SnapshotStore) ReplaceDroppedCollection(ctx context.Context, replaced, c
 }
 
 func (c *change) putReplacement(replacedID uint64, collection *metapb.Collection) {
-	settings := c.readState.getSettings(replacedID)
+	settings := c.readState.GetSettings(replacedID)
 	settings.Schema, settings.Index = collection, newUntrainedIndex(settings.Index)
 	c.writes = buildDropOperations(replacedID)
 	c.deleteKey(formatCollectionKey(placementPrefix, replacedID))

@@ -64,7 +64,7 @@ func (r SnapshotStore) PublishReplacement(ctx context.Context, settings *metapb.
 		case !restore.Fence.EqualVT(fence) || next.readState.CollectionsByName[schema.Name].GetId() != fence.CollectionId || next.readState.Fenced[fence.CollectionId]:
 			return errors.New("the replaced collection or its fence has changed since it was found empty")
 		}
-		merged, replaced := settings.CloneVT(), next.readState.getSettings(fence.CollectionId)
+		merged, replaced := settings.CloneVT(), next.readState.GetSettings(fence.CollectionId)
 		merged.TextIndex = cmp.Or(merged.TextIndex, replaced.TextIndex)
 		if merged.Schedule = cmp.Or(merged.Schedule, replaced.Schedule); merged.Index == nil {
 			merged.Index = newUntrainedIndex(replaced.Index)

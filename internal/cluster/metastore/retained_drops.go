@@ -73,7 +73,7 @@ func (c *Catalog) SoftDeleteCollection(ctx context.Context, request DropRequest,
 		if live != nil {
 			now := c.store.readWallClock()
 			next.putSnapshot(&metapb.CollectionSnapshot{
-				Id: live.Id, Name: "drop-" + shard.FormatCollectionID(live.Id), Kind: metapb.SnapshotKind_SNAPSHOT_KIND_DROP, Settings: next.readState.getSettings(live.Id),
+				Id: live.Id, Name: "drop-" + shard.FormatCollectionID(live.Id), Kind: metapb.SnapshotKind_SNAPSHOT_KIND_DROP, Settings: next.readState.GetSettings(live.Id),
 				CreateUnixMs: now.UnixMilli(), ExpireUnixMs: now.Add(retention).UnixMilli(), RetentionMs: retention.Milliseconds(),
 			})
 			return nil

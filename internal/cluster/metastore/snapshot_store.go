@@ -12,8 +12,8 @@ import (
 // and all decisions of a cluster are serialized.
 type SnapshotStore struct{ *Catalog }
 
-// getSettings returns what a copy of a collection in s.Collections inherits.
-func (s *CatalogState) getSettings(collectionID uint64) *metapb.CollectionSettings {
+// GetSettings returns what a copy of a collection in s.Collections inherits.
+func (s *CatalogState) GetSettings(collectionID uint64) *metapb.CollectionSettings {
 	schema := s.ApplyTombstoneRetention(s.Collections[collectionID])
 	return (&metapb.CollectionSettings{
 		Schema: schema, Index: s.Indexes[collectionID], TextIndex: s.TextIndexes[collectionID], Schedule: s.Schedules[collectionID],

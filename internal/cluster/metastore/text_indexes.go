@@ -33,6 +33,7 @@ func (c *Catalog) DropTextIndex(ctx context.Context, collectionID uint64) error 
 	_, err := c.commitCall(ctx, func(next *change) error {
 		if next.readState.TextIndexes[collectionID] != nil {
 			next.deleteKey(formatCollectionKey(textIndexPrefix, collectionID))
+			next.recordSettingChange(collectionID)
 		}
 		return nil
 	})

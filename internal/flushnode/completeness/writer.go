@@ -1,10 +1,11 @@
-// Package completeness maintains the objects from which a restore learns what a complete bucket holds: the catalog, the aliases and the
-// checkpoint records. docs/formats/bucket.md specifies them. Any number of nodes may write them at once.
+// Package completeness maintains the objects from which a restore learns what a complete bucket holds: the catalog, the aliases, the
+// settings and the checkpoint records. docs/formats/bucket.md specifies them. Any number of nodes may write them at once.
 package completeness
 
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +39,8 @@ type Writer struct {
 	// aliasPermit is held while the aliases are written. aliasesRevision is that of aliases known to be stored, or -1.
 	aliasPermit     *semaphore.Weighted
 	aliasesRevision atomic.Int64
+	// settings maps a collection ID to its *storedSettings.
+	settings sync.Map
 }
 
 // NewWriter performs no I/O. The Writer calls onNewCatalog whenever it has confirmed a newer catalog.
@@ -48,7 +51,7 @@ func NewWriter(store objectstore.Store, manifests ManifestReader, onNewCatalog f
 	return w
 }
 
-// WriteRecord stores a catalog and aliases that are as recent as state, and then a record of committed checkpoints.
+// WriteRecord stores a catalog, aliases and settings that are as recent as state, and then a record of committed checkpoints.
 func (w *Writer) WriteRecord(ctx context.Context, state *metastore.CatalogState, collectionID uint64, checkpoints []uint64, completeUnixMillis int64) error {
 	if err := w.WriteCatalog(ctx, state); err != nil {
 		return err
@@ -56,9 +59,16 @@ func (w *Writer) WriteRecord(ctx context.Context, state *metastore.CatalogState,
 	if err := w.WriteAliases(ctx, state); err != nil {
 		return err
 	}
+	if revision := state.SettingsRevisions[collectionID]; revision > 0 {
+		if err := w.WriteSettings(ctx, state, collectionID, revision); err != nil {
+			return err
+		}
+	}
 	return bucket.WriteCheckpointRecord(ctx, w.store, bucket.CheckpointRecord{
 		CollectionID: collectionID, Checkpoints: checkpoints,
-		RecordBounds: bucket.RecordBounds{CompleteUnixMillis: completeUnixMillis, CatalogRevision: state.CollectionsRevision},
+		RecordBounds: bucket.RecordBounds{
+			CompleteUnixMillis: completeUnixMillis, CatalogRevision: state.CollectionsRevision, SettingsRevision: GetRecordedRevision(state, collectionID),
+		},
 	})
 }
 
@@ -120,6 +130,7 @@ func (w *Writer) WriteCatalog(ctx context.Context, state *metastore.CatalogState
 		return err
 	}
 	w.catalogRevision.Store(state.CollectionsRevision)
+	w.forgetDroppedSettings(state)
 	w.onNewCatalog()
 	return nil
 }

@@ -24,7 +24,7 @@ func getSettingKey(index *metapb.Index) settingKey {
 // recordSetting stores the collection's index in the bucket, so that a restore without the metadata keeps it.
 func (c *Collection) recordSetting(ctx context.Context, state *metastore.CatalogState) {
 	c.retryOperation(ctx, "write_index_setting", c.schema.Name, func(ctx context.Context) error {
-		return bucket.WriteIndexSetting(ctx, c.Store, c.schema.Id, state.Indexes[c.schema.Id], state.Revision)
+		return bucket.IndexSetting.Write(ctx, c.Store, &metapb.CollectionSettings{Schema: c.schema, Index: state.Indexes[c.schema.Id]}, state.Revision)
 	})
 }
 

@@ -257,7 +257,7 @@ func TestSuccessorDeletesADroppedIndex(t *testing.T) {
 	node, _ := f.startTrainedNode(200)
 	waitForSetting := func(expected float64) {
 		f.waitUntil("the setting is recorded", func() bool {
-			index, err := bucket.ReadIndexSetting(t.Context(), f.store, f.schema.Id)
+			index, err := f.readIndexSetting(t.Context())
 			return err == nil && index.GetTargetRecall() == expected
 		})
 	}
@@ -360,7 +360,7 @@ func TestIdleCollectionMakesNoRequests(t *testing.T) {
 	f := newFixture(t, 3)
 	node, _ := f.startTrainedNode(200)
 	f.waitUntil("the setting is recorded", func() bool {
-		index, _ := bucket.ReadIndexSetting(t.Context(), f.store, f.schema.Id)
+		index, _ := f.readIndexSetting(t.Context())
 		return index != nil
 	})
 	node.stop()
@@ -416,4 +416,10 @@ func TestRandomSchedulesConverge(t *testing.T) {
 			f.verifyFiles(codebook)
 		})
 	}
+}
+
+func (f *fixture) readIndexSetting(ctx context.Context) (*metapb.Index, error) {
+	settings := &metapb.CollectionSettings{Schema: f.schema}
+	_, err := bucket.IndexSetting.Read(ctx, f.store, settings, bucket.SettingRevisions{})
+	return settings.Index, err
 }

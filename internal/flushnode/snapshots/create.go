@@ -95,39 +95,3 @@ func (m *Manager) retainDropped(ctx context.Context, record *metapb.CollectionSn
 		return m.CompleteSnapshot(ctx, record.CloneVT())
 	})
 }
-
-// RecordSchedule keeps a collection's schedule and text index in the bucket, for a restore without the metadata, until ctx ends.
-func (m *Manager) RecordSchedule(ctx context.Context, schema *metapb.Collection) {
-	for catalog, err := m.Metadata.GetState(), error(nil); err == nil && catalog.Collections[schema.Id] != nil; {
-		schedule, textIndex := catalog.Schedules[schema.Id], catalog.TextIndexes[schema.Id]
-		if m.retryOperation(ctx, "write_schedule_setting", schema.Name, func(ctx context.Context) error {
-			return bucket.WriteScheduleSetting(ctx, m.Store, schema.Id, schedule, catalog.Revision)
-		}) != nil || m.retryOperation(ctx, "write_text_setting", schema.Name, func(ctx context.Context) error {
-			return bucket.WriteTextIndexSetting(ctx, m.Store, schema.Id, textIndex, catalog.Revision)
-		}) != nil {
-			return
-		}
-		catalog, err = m.Metadata.WaitUntil(ctx, func(next *metastore.CatalogState) bool {
-			return !next.Schedules[schema.Id].EqualVT(schedule) || next.TextIndexes[schema.Id].GetId() != textIndex.GetId()
-		})
-	}
-}
-
-// RecordTombstoneRetention is RecordSchedule for a changed tombstone retention. The stored schema has the initial one.
-func (m *Manager) RecordTombstoneRetention(ctx context.Context, schema *metapb.Collection) {
-	for recorded := time.Duration(-1); ; {
-		catalog, err := m.Metadata.WaitUntil(ctx, func(next *metastore.CatalogState) bool {
-			retention, isChanged := next.ChangedTombstoneRetentions[schema.Id]
-			return isChanged && retention != recorded
-		})
-		if err != nil {
-			return
-		}
-		recorded = catalog.GetTombstoneRetention(schema.Id)
-		if m.retryOperation(ctx, "write_tombstone_setting", schema.Name, func(ctx context.Context) error {
-			return bucket.WriteTombstoneSetting(ctx, m.Store, schema.Id, recorded, catalog.Revision)
-		}) != nil {
-			return
-		}
-	}
-}

@@ -37,7 +37,7 @@ type Catalog interface {
 // Store is the metadata on the meta nodes.
 type Store interface {
 	ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
-	GetRecordedCheckpoints(ctx context.Context, collectionID uint64) ([]uint64, error)
+	GetRecordedCheckpoints(ctx context.Context, collectionID uint64) (*metapb.RecordedCheckpoints, error)
 	UpdateImports(ctx context.Context, update metastore.ImportUpdate) (metastore.ImportState, error)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
@@ -157,10 +158,15 @@ func (f *flusher) requestRecord(ctx context.Context, request *flushpb.RecordChec
 	return nil
 }
 
-// isRecorded reports whether a periodic record covers heads, which flush nodes write even if this gateway cannot reach them.
+// isRecorded reports whether a periodic record covers heads and the current settings. Flush nodes write those records even if this
+// gateway cannot reach them.
 func (f *flusher) isRecorded(ctx context.Context, target *backend.Collection, heads []uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, sealAttemptTimeout)
 	defer cancel()
-	checkpoints, err := f.Store.GetRecordedCheckpoints(ctx, target.Schema.Id)
-	return err == nil && shard.CoversPositions(checkpoints, heads)
+	recorded, err := f.Store.GetRecordedCheckpoints(ctx, target.Schema.Id)
+	if err != nil || !shard.CoversPositions(recorded.Checkpoints, heads) {
+		return false
+	}
+	state, err := f.Collections.SyncCatalog(ctx)
+	return err == nil && (state.FeatureVersion < feature.Version6 || recorded.SettingsRevision >= state.SettingsRevisions[target.Schema.Id])
 }

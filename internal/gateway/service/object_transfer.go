@@ -16,6 +16,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
@@ -238,8 +239,14 @@ func (r *SnapshotService) beginRestore(ctx context.Context, request *veclogv1.Be
 	if err != nil {
 		return nil, err
 	}
-	if _, err := r.Collections.SyncCatalog(ctx); err != nil {
+	catalog, err := r.Collections.SyncCatalog(ctx)
+	if err != nil {
 		return nil, err
+	}
+	// The command reads the source, and an earlier one silently omits the settings that it does not know.
+	if version := catalog.FeatureVersion; version >= feature.Version6 && feature.Version(request.FeatureVersion) < version {
+		return nil, apierror.New(codes.FailedPrecondition, "feature_version: value is %d, expected at least the cluster's %d; "+
+			"run `veclog restore` of the cluster's release, because an earlier one omits settings", request.FeatureVersion, version)
 	}
 	collectionID, err := r.SnapshotStore.BeginUpload(ctx, settings, request.Source, admitCollection)
 	if err != nil {
@@ -249,8 +256,8 @@ func (r *SnapshotService) beginRestore(ctx context.Context, request *veclogv1.Be
 	return &veclogv1.BeginRestoreResponse{CollectionId: collectionID, CommittedShards: slices.Sorted(maps.Keys(manifests))}, err
 }
 
-// maxSettingsSize is far above what a schema with the initial positions of every shard needs.
-const maxSettingsSize = 256 << 10
+// maxSettingsSize is far above what a schema with the initial positions of every shard, and an import history, need.
+const maxSettingsSize = 512 << 10
 
 // decodeSettings applies the limits of the calls that create a collection, its index and its schedule.
 func decodeSettings(encoded []byte) (*metapb.CollectionSettings, error) {

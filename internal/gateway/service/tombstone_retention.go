@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -16,7 +17,7 @@ import (
 
 const (
 	minTombstoneRetention = time.Second
-	maxTombstoneRetention = 100 * 365 * 24 * time.Hour
+	maxTombstoneRetention = limits.MaxTombstoneRetention
 )
 
 // validateTombstoneRetention accepts nil as zero.

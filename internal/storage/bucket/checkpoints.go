@@ -33,10 +33,14 @@ type RecordBounds struct {
 	CompleteUnixMillis int64 `json:"complete_as_of_unix_ms"`
 	// CatalogRevision is that of a catalog that was stored before the record.
 	CatalogRevision int64 `json:"catalog_revision"`
+	// Each of Settings had a document of at least SettingsRevision before the record was stored. It is 0 below feature version 6,
+	// and for a collection whose settings are those of its schema.
+	SettingsRevision int64 `json:"settings_revision,omitempty"`
 }
 
 func (b *RecordBounds) mergeBounds(other RecordBounds) {
 	b.CompleteUnixMillis, b.CatalogRevision = max(b.CompleteUnixMillis, other.CompleteUnixMillis), max(b.CatalogRevision, other.CatalogRevision)
+	b.SettingsRevision = max(b.SettingsRevision, other.SettingsRevision)
 }
 
 // Merge raises each field of r, which is empty or has the same shard count, to that of other.
@@ -52,8 +56,12 @@ func (r *CheckpointRecord) Merge(other CheckpointRecord) {
 
 // GetKey returns the object key, which is equal only for equal records.
 func (r CheckpointRecord) GetKey() string {
-	return fmt.Sprintf("%s%013d-%012d-%s.json",
+	key := fmt.Sprintf("%s%013d-%012d-%s",
 		GetCheckpointsPrefix(r.CollectionID), r.CompleteUnixMillis, r.CatalogRevision, computeChecksum(fmt.Append(nil, r.Checkpoints)))
+	if r.SettingsRevision != 0 {
+		key += fmt.Sprintf("-%012d", r.SettingsRevision)
+	}
+	return key + ".json"
 }
 
 // WriteCheckpointRecord stores record, unless it is already stored.
@@ -78,6 +86,9 @@ func ListCheckpointRecords(ctx context.Context, store objectstore.Store, collect
 	for _, key := range listed {
 		var bounds RecordBounds
 		_, err := fmt.Sscanf(key, prefix+"%d-%d-%x.json", &bounds.CompleteUnixMillis, &bounds.CatalogRevision, new(uint64))
+		if err != nil {
+			_, err = fmt.Sscanf(key, prefix+"%d-%d-%x-%d.json", &bounds.CompleteUnixMillis, &bounds.CatalogRevision, new(uint64), &bounds.SettingsRevision)
+		}
 		if err == nil && strings.HasSuffix(key, ".json") {
 			keys = append(keys, key)
 			merged.mergeBounds(bounds)

@@ -21,7 +21,8 @@ func FuzzReadIndexSetting(f *testing.F) {
 		if writeSetting(t.Context(), store, manifest.GetCollectionPrefix(1)+indexSettingDirectory, settingValue{TargetRecall: 0.9, Index: encodedIndex}, 1) != nil {
 			t.Skip("JSON cannot hold the input")
 		}
-		if index, err := ReadIndexSetting(t.Context(), store, 1); index == nil {
+		settings := &metapb.CollectionSettings{Schema: &metapb.Collection{Id: 1}}
+		if _, err := IndexSetting.Read(t.Context(), store, settings, SettingRevisions{}); settings.Index == nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 		}
 	})
@@ -55,9 +56,9 @@ func FuzzReadDocuments(f *testing.F) {
 		isAccepted(ReadCatalog(ctx, store, 1))
 		isAccepted(ReadBackup(ctx, store, "a"))
 		isAccepted(ReadAliases(ctx, store))
-		isAccepted(ReadScheduleSetting(ctx, store, 1))
-		isAccepted(ReadTombstoneSetting(ctx, store, &metapb.Collection{Id: 1}))
-		isAccepted(ReadTextIndexSetting(ctx, store, 1))
+		for _, setting := range Settings {
+			isAccepted(setting.Read(ctx, store, newSettings(), SettingRevisions{}))
+		}
 		if record, err := ReadCheckpointRecord(ctx, store, recordKey); isAccepted(record, err) {
 			require.Equal(t, []uint64{3, 4}, record.Checkpoints)
 		}

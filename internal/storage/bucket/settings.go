@@ -1,17 +1,13 @@
 package bucket
 
 import (
-	"cmp"
 	"context"
-	"encoding/base64"
 	"fmt"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
-	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
@@ -21,6 +17,7 @@ const (
 	scheduleSettingDirectory  = "schedule-settings/"
 	tombstoneSettingDirectory = "tombstone-settings/"
 	textSettingDirectory      = "text-settings/"
+	importSettingDirectory    = "import-settings/"
 	// aliasesPrefix is at the root, because aliases belong to the cluster.
 	aliasesPrefix = "aliases/"
 	// aliasesCopyPrefix sorts after checkpointsPrefix, so a copy in key order has aliases that are as recent as its records.
@@ -38,6 +35,7 @@ type settingValue struct {
 	TextLanguage            string   `json:"text_language,omitempty"`
 	Aliases                 Aliases  `json:"aliases,omitzero"`
 	TombstoneRetentionNanos int64    `json:"tombstone_retention_ns,omitempty"`
+	ImportHistory           []byte   `json:"import_history,omitempty"`
 }
 
 // settingDocument records a setting as of one metadata revision.
@@ -67,6 +65,15 @@ func readSetting(ctx context.Context, store objectstore.Store, prefix string) (k
 	var stored settingDocument
 	err = readDocument(ctx, store, keys[len(keys)-1], &stored)
 	return keys, stored.settingValue, err
+}
+
+// getNewestRevision returns the revision of the last of the keys from readSetting, or 0.
+func getNewestRevision(keys []string) int64 {
+	if len(keys) == 0 {
+		return 0
+	}
+	revision, _ := strconv.ParseInt(strings.TrimSuffix(path.Base(keys[len(keys)-1]), ".json"), 10, 64)
+	return revision
 }
 
 // writeSetting keeps a document of revision or a later one. It also writes an equal value, and a zero one where none is stored,
@@ -100,105 +107,30 @@ func writeSetting(ctx context.Context, store objectstore.Store, prefix string, v
 	return nil
 }
 
-// ReadIndexSetting returns a collection's index, or nil if the bucket records none. Only its TargetRecall is set if an earlier release wrote it.
-func ReadIndexSetting(ctx context.Context, store objectstore.Store, collectionID uint64) (*metapb.Index, error) {
-	_, value, err := readSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+indexSettingDirectory)
-	if err != nil || value.TargetRecall == 0 {
-		return nil, err
-	}
-	index := &metapb.Index{TargetRecall: value.TargetRecall}
-	encoded, err := base64.StdEncoding.DecodeString(value.Index)
-	if err = cmp.Or(err, index.UnmarshalVT(encoded)); err != nil {
-		return nil, fmt.Errorf("%w: index setting: %w", ErrCorrupt, err)
-	}
-	return index, nil
-}
-
-// WriteIndexSetting records the index, which may be nil, that a collection had at revision.
-func WriteIndexSetting(ctx context.Context, store objectstore.Store, collectionID uint64, index *metapb.Index, revision int64) error {
-	encoded, err := index.MarshalVT()
-	if err != nil {
-		return err
-	}
-	value := settingValue{TargetRecall: index.GetTargetRecall(), Index: base64.StdEncoding.EncodeToString(encoded)}
-	return writeSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+indexSettingDirectory, value, revision)
-}
-
-// ReadScheduleSetting returns a collection's snapshot schedule, or nil if the bucket records none.
-func ReadScheduleSetting(ctx context.Context, store objectstore.Store, collectionID uint64) (*metapb.SnapshotSchedule, error) {
-	_, value, err := readSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+scheduleSettingDirectory)
-	if err != nil || value.IntervalMillis == 0 {
-		return nil, err
-	}
-	return &metapb.SnapshotSchedule{IntervalMs: value.IntervalMillis, RetentionMs: value.RetentionMillis}, nil
-}
-
-// WriteScheduleSetting records the snapshot schedule, which may be nil, that a collection had at revision.
-func WriteScheduleSetting(ctx context.Context, store objectstore.Store, collectionID uint64, schedule *metapb.SnapshotSchedule, revision int64) error {
-	value := settingValue{IntervalMillis: schedule.GetIntervalMs(), RetentionMillis: schedule.GetRetentionMs()}
-	return writeSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+scheduleSettingDirectory, value, revision)
-}
-
-// ReadTombstoneSetting returns the current tombstone retention of a collection, which is that of schema unless the bucket records a change.
-func ReadTombstoneSetting(ctx context.Context, store objectstore.Store, schema *metapb.Collection) (time.Duration, error) {
-	keys, value, err := readSetting(ctx, store, manifest.GetCollectionPrefix(schema.Id)+tombstoneSettingDirectory)
-	if err != nil || len(keys) == 0 {
-		return time.Duration(schema.TombstoneRetentionNs), err
-	}
-	return time.Duration(value.TombstoneRetentionNanos), nil
-}
-
-// WriteTombstoneSetting records the tombstone retention that a collection had at revision.
-func WriteTombstoneSetting(ctx context.Context, store objectstore.Store, collectionID uint64, retention time.Duration, revision int64) error {
-	value := settingValue{TombstoneRetentionNanos: int64(retention)}
-	return writeSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+tombstoneSettingDirectory, value, revision)
-}
-
-// ReadTextIndexSetting returns the attributes and the language of a collection's text index, or nil if the bucket records none.
-func ReadTextIndexSetting(ctx context.Context, store objectstore.Store, collectionID uint64) (*metapb.TextIndex, error) {
-	_, value, err := readSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+textSettingDirectory)
-	if err != nil || len(value.TextAttributes) == 0 {
-		return nil, err
-	}
-	return &metapb.TextIndex{Attributes: value.TextAttributes, Language: value.TextLanguage}, nil
-}
-
-// WriteTextIndexSetting records the text index, which may be nil, that a collection had at revision. It writes nothing for a
-// collection that has never had one.
-func WriteTextIndexSetting(ctx context.Context, store objectstore.Store, collectionID uint64, index *metapb.TextIndex, revision int64) error {
-	prefix := manifest.GetCollectionPrefix(collectionID) + textSettingDirectory
-	if index == nil {
-		if keys, err := store.List(ctx, prefix); err != nil || len(keys) == 0 {
-			return err
-		}
-	}
-	return writeSetting(ctx, store, prefix, settingValue{TextAttributes: index.GetAttributes(), TextLanguage: index.GetLanguage()}, revision)
-}
-
 // Aliases holds the collection name of each alias. It is nil if a store does not record them.
 type Aliases map[string]string
 
-// ReadAliases returns the newest aliases of a cluster's store. Either directory replaces the other if that is missing or
-// corrupt, except that aliasesPrefix can be too old for the records if it is older than the copy.
+// ReadAliases returns the newest aliases of a cluster's store.
 func ReadAliases(ctx context.Context, store objectstore.Store) (Aliases, error) {
-	getNewestName := func(keys []string) string {
-		if len(keys) == 0 {
-			return ""
-		}
-		return path.Base(keys[len(keys)-1])
-	}
+	aliases, _, err := ReadAliasesWithRevision(ctx, store)
+	return aliases, err
+}
+
+// ReadAliasesWithRevision also returns the revision of the newest document, even if that is corrupt. Either directory replaces the
+// other if that is missing or corrupt, except that aliasesPrefix can be too old for the records if it is older than the copy.
+func ReadAliasesWithRevision(ctx context.Context, store objectstore.Store) (Aliases, int64, error) {
 	keys, value, err := readSetting(ctx, store, aliasesPrefix)
 	if err != nil && !IsMissingOrCorrupt(err) {
-		return nil, err
+		return nil, 0, err
 	}
 	copyKeys, copyValue, copyErr := readSetting(ctx, store, aliasesCopyPrefix)
-	switch name, copyName := getNewestName(keys), getNewestName(copyKeys); {
-	case copyErr == nil && copyName != "" && (err != nil || copyName > name):
-		return copyValue.Aliases, nil
-	case copyErr == nil || IsMissingOrCorrupt(copyErr) && copyName != "" && name >= copyName:
-		return value.Aliases, err
+	switch revision, copyRevision := getNewestRevision(keys), getNewestRevision(copyKeys); {
+	case copyErr == nil && len(copyKeys) > 0 && (err != nil || copyRevision > revision):
+		return copyValue.Aliases, copyRevision, nil
+	case copyErr == nil || IsMissingOrCorrupt(copyErr) && len(copyKeys) > 0 && revision >= copyRevision:
+		return value.Aliases, revision, err
 	default:
-		return nil, copyErr
+		return nil, max(revision, copyRevision), copyErr
 	}
 }
 

@@ -10,6 +10,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
+func newSettings() *metapb.CollectionSettings {
+	return &metapb.CollectionSettings{Schema: &metapb.Collection{Id: 1}}
+}
+
 func TestIndexSettingOfTheHighestRevisionWins(t *testing.T) {
 	ctx, store := t.Context(), objectstore.NewMemory()
 	for _, step := range []struct {
@@ -18,12 +22,12 @@ func TestIndexSettingOfTheHighestRevisionWins(t *testing.T) {
 		expectedRecall   float64
 		expectedKeyCount int
 	}{{0, 5, 0, 1}, {0.9, 4, 0, 1}, {0.9, 9, 0.9, 1}, {0.9, 10, 0.9, 1}, {0.99, 11, 0.99, 1}, {0.9, 10, 0.99, 1}, {0, 100, 0, 1}, {0.99, 11, 0, 1}} {
-		var index *metapb.Index
+		settings := newSettings()
 		if step.targetRecall != 0 {
-			index = &metapb.Index{TargetRecall: step.targetRecall}
+			settings.Index = &metapb.Index{TargetRecall: step.targetRecall}
 		}
-		require.NoError(t, WriteIndexSetting(ctx, store, 7, index, step.revision))
-		keys, actual, err := readSetting(ctx, store, manifest.GetCollectionPrefix(7)+indexSettingDirectory)
+		require.NoError(t, IndexSetting.Write(ctx, store, settings, step.revision))
+		keys, actual, err := readSetting(ctx, store, manifest.GetCollectionPrefix(1)+indexSettingDirectory)
 		require.NoError(t, err)
 		require.Equal(t, step.expectedRecall, actual.TargetRecall, "%+v", step)
 		require.Len(t, keys, step.expectedKeyCount, "%+v", step)
@@ -32,32 +36,36 @@ func TestIndexSettingOfTheHighestRevisionWins(t *testing.T) {
 
 func TestCorruptIndexSettingIsReplaced(t *testing.T) {
 	ctx, store := t.Context(), objectstore.NewMemory()
-	require.NoError(t, objectstore.CreateFromBytes(ctx, store, manifest.GetCollectionPrefix(7)+indexSettingDirectory+"0000000000000000003.json", []byte("{")))
-	_, err := ReadIndexSetting(ctx, store, 7)
+	require.NoError(t, objectstore.CreateFromBytes(ctx, store, manifest.GetCollectionPrefix(1)+indexSettingDirectory+"0000000000000000003.json", []byte("{")))
+	actual, expected := newSettings(), newSettings()
+	_, err := IndexSetting.Read(ctx, store, actual, SettingRevisions{})
 	require.ErrorContains(t, err, "corrupt")
-	expected := &metapb.Index{TargetRecall: 0.9, Codebook: &metapb.Codebook{Id: 5}}
-	require.NoError(t, WriteIndexSetting(ctx, store, 7, expected, 4))
-	actual, err := ReadIndexSetting(ctx, store, 7)
+	expected.Index = &metapb.Index{TargetRecall: 0.9, Codebook: &metapb.Codebook{Id: 5}}
+	require.NoError(t, IndexSetting.Write(ctx, store, expected, 4))
+	_, err = IndexSetting.Read(ctx, store, actual, SettingRevisions{})
 	require.NoError(t, err)
-	require.True(t, expected.EqualVT(actual), "index is %v", actual)
+	require.True(t, expected.EqualVT(actual), "settings are %v", actual)
 }
 
 func TestSettingThatChangesDuringACopyIsNotAbsent(t *testing.T) {
 	ctx, store, copied := t.Context(), objectstore.NewMemory(), objectstore.NewMemory()
-	require.NoError(t, WriteScheduleSetting(ctx, store, 7, &metapb.SnapshotSchedule{IntervalMs: 1000}, 1))
+	settings := newSettings()
+	settings.Schedule = &metapb.SnapshotSchedule{IntervalMs: 1000}
+	require.NoError(t, ScheduleSetting.Write(ctx, store, settings, 1))
 	var listedKeys []string
 	for _, directory := range []string{"", scheduleSettingDirectory} {
-		keys, err := store.List(ctx, manifest.GetCollectionPrefix(7)+directory)
+		keys, err := store.List(ctx, manifest.GetCollectionPrefix(1)+directory)
 		require.NoError(t, err)
 		listedKeys = append(listedKeys, keys...)
 	}
-	require.NoError(t, WriteScheduleSetting(ctx, store, 7, &metapb.SnapshotSchedule{IntervalMs: 2000}, 2))
+	settings.Schedule.IntervalMs = 2000
+	require.NoError(t, ScheduleSetting.Write(ctx, store, settings, 2))
 	for _, key := range listedKeys {
 		if data, err := objectstore.ReadAll(ctx, store, key); err == nil {
 			require.NoError(t, objectstore.CreateFromBytes(ctx, copied, key, data))
 		}
 	}
-	_, err := ReadScheduleSetting(ctx, copied, 7)
+	_, err := ScheduleSetting.Read(ctx, copied, newSettings(), SettingRevisions{})
 	require.ErrorIs(t, err, objectstore.ErrNotFound)
 }
 

@@ -227,12 +227,14 @@ class RestoreState(_message.Message):
     def __init__(self, completed_source: _Optional[str] = ..., unfinished_source: _Optional[str] = ..., unfinished_names: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class BeginRestoreRequest(_message.Message):
-    __slots__ = ("settings", "source")
+    __slots__ = ("settings", "source", "feature_version")
     SETTINGS_FIELD_NUMBER: _ClassVar[int]
     SOURCE_FIELD_NUMBER: _ClassVar[int]
+    FEATURE_VERSION_FIELD_NUMBER: _ClassVar[int]
     settings: bytes
     source: str
-    def __init__(self, settings: _Optional[bytes] = ..., source: _Optional[str] = ...) -> None: ...
+    feature_version: int
+    def __init__(self, settings: _Optional[bytes] = ..., source: _Optional[str] = ..., feature_version: _Optional[int] = ...) -> None: ...
 
 class BeginRestoreResponse(_message.Message):
     __slots__ = ("collection_id", "committed_shards")

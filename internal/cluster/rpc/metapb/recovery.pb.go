@@ -223,8 +223,10 @@ type CollectionSnapshot struct {
 	// The request had no name, so each of its attempts has another.
 	HasDefaultName bool         `protobuf:"varint,21,opt,name=has_default_name,json=hasDefaultName,proto3" json:"has_default_name,omitempty"`
 	ExpiryTimer    *ExpiryTimer `protobuf:"bytes,22,opt,name=expiry_timer,json=expiryTimer,proto3" json:"expiry_timer,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A second document, without the rows that were deleted or replaced before the snapshot, has replaced the first. Feature version 6.
+	IsPurged      bool `protobuf:"varint,23,opt,name=is_purged,json=isPurged,proto3" json:"is_purged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectionSnapshot) Reset() {
@@ -339,6 +341,13 @@ func (x *CollectionSnapshot) GetExpiryTimer() *ExpiryTimer {
 		return x.ExpiryTimer
 	}
 	return nil
+}
+
+func (x *CollectionSnapshot) GetIsPurged() bool {
+	if x != nil {
+		return x.IsPurged
+	}
+	return false
 }
 
 // Restore is a collection whose objects are being copied. No client sees it until it is published.
@@ -563,7 +572,7 @@ const file_internal_cluster_rpc_metapb_recovery_proto_rawDesc = "" +
 	"\x10SnapshotSchedule\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
 	"intervalMs\x12!\n" +
-	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\"\xd9\x03\n" +
+	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\"\xf6\x03\n" +
 	"\x12CollectionSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -579,7 +588,8 @@ const file_internal_cluster_rpc_metapb_recovery_proto_rawDesc = "" +
 	"size_bytes\x18\t \x01(\x03R\tsizeBytes\x12!\n" +
 	"\fretention_ms\x18\x14 \x01(\x03R\vretentionMs\x12(\n" +
 	"\x10has_default_name\x18\x15 \x01(\bR\x0ehasDefaultName\x12;\n" +
-	"\fexpiry_timer\x18\x16 \x01(\v2\x18.veclog.meta.ExpiryTimerR\vexpiryTimer\"\xad\x02\n" +
+	"\fexpiry_timer\x18\x16 \x01(\v2\x18.veclog.meta.ExpiryTimerR\vexpiryTimer\x12\x1b\n" +
+	"\tis_purged\x18\x17 \x01(\bR\bisPurged\"\xad\x02\n" +
 	"\aRestore\x12;\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.veclog.meta.CollectionSettingsR\bsettings\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +

@@ -81,6 +81,7 @@ func (m *CollectionSnapshot) CloneVT() *CollectionSnapshot {
 	r.RetentionMs = m.RetentionMs
 	r.HasDefaultName = m.HasDefaultName
 	r.ExpiryTimer = m.ExpiryTimer.CloneVT()
+	r.IsPurged = m.IsPurged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -244,6 +245,9 @@ func (this *CollectionSnapshot) EqualVT(that *CollectionSnapshot) bool {
 		return false
 	}
 	if !this.ExpiryTimer.EqualVT(that.ExpiryTimer) {
+		return false
+	}
+	if this.IsPurged != that.IsPurged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -491,6 +495,18 @@ func (m *CollectionSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPurged {
+		i--
+		if m.IsPurged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.ExpiryTimer != nil {
 		size, err := m.ExpiryTimer.MarshalToSizedBufferVT(dAtA[:i])
@@ -857,6 +873,9 @@ func (m *CollectionSnapshot) SizeVT() (n int) {
 	if m.ExpiryTimer != nil {
 		l = m.ExpiryTimer.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsPurged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1558,6 +1577,26 @@ func (m *CollectionSnapshot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPurged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPurged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2625,6 +2664,26 @@ func (m *CollectionSnapshot) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPurged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPurged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
