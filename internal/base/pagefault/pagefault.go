@@ -24,6 +24,11 @@ func (f *Fault) IsIn(data []byte) bool {
 	return len(data) > 0 && start/pageSize <= page && page <= (start+uintptr(len(data))-1)/pageSize
 }
 
+// Raise ends the enclosing Catch as an unreadable first page of data would. It is for a reader that has found corrupt bytes in data.
+func Raise(data []byte) {
+	panic(&Fault{address: uintptr(unsafe.Pointer(unsafe.SliceData(data)))})
+}
+
 // Catch calls access, and returns the fault that has ended it, or nil. access must release its resources in deferred
 // calls, and leave no shared state incomplete at a read of a mapping. It may use parallel.Workers, but no other goroutine.
 func Catch(access func()) (fault *Fault) {

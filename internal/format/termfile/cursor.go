@@ -69,7 +69,7 @@ func (c *Cursor) reset(f *File, bound string) {
 		return string(f.getRange(start, end)) > bound
 	})
 	if c.loadBlock(uint32(blockIndex)); string(c.term) > bound || !c.isBlockBeyond(bound) {
-		f.MarkCorrupt()
+		f.abortRead()
 	}
 	for c.Advance(); c.IsValid() && string(c.term) < bound; {
 		c.Advance()
@@ -96,13 +96,8 @@ func (c *Cursor) loadBlock(blockIndex uint32) {
 	c.blockIndex, c.input, c.endSeparator, c.count = blockIndex, decoder{}, nil, 0
 	offset, _ := c.file.getBlockEntry(blockIndex)
 	header := c.file.getRange(offset, offset+blockHeaderSize)
-	if header == nil {
-		return
-	}
 	mapped := c.file.getRange(offset+blockHeaderSize, offset+blockHeaderSize+uint64(binary.LittleEndian.Uint32(header[crc32.Size:])))
-	if c.input.data = c.file.copyVerified(&c.blockBuffer, mapped, blockIndex, binary.LittleEndian.Uint32(header)); c.input.data == nil {
-		return
-	}
+	c.input.data = c.file.copyVerified(&c.blockBuffer, mapped, blockIndex, binary.LittleEndian.Uint32(header))
 	c.ordinal, c.earlierPostingCount = uint32(c.input.readInteger()), c.input.readInteger()
 	c.term = append(c.term[:0], c.input.readBytes()...)
 	c.endSeparator = c.input.readBytes()

@@ -2,7 +2,8 @@
 // docs/formats/term-file.md specifies the layout.
 //
 // The pages of a mapped file can be evicted and read back changed, so every read verifies the bytes that it uses. A read of corrupt
-// bytes returns an arbitrary result and sets File.IsCorrupt, which the caller checks before it uses any result.
+// bytes returns nothing: it sets File.IsCorrupt, and ends like a read of an unreadable page. Every read other than Open and VerifyBody
+// must therefore run inside pagefault.Catch, and no caller ever holds a row number or a position that has failed its check.
 //
 // Invariant: a read copies its bytes from the file once, and then verifies and decodes only that copy. Otherwise:
 //
@@ -20,6 +21,7 @@ import (
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+	"github.com/gunnarsen-visual/veclog/internal/base/pagefault"
 )
 
 // MaxRowCount is the limit on the row numbers of a file. A run takes at most twice as many as it has rows.
@@ -137,34 +139,39 @@ func (f *File) IsCorrupt() bool { return f.isCorrupt.Load() }
 // MarkCorrupt sets IsCorrupt, as for an unreadable page.
 func (f *File) MarkCorrupt() { f.isCorrupt.Store(true) }
 
+// abortRead ends a read that has met corrupt bytes. It does not return.
+//
+//go:noinline
+func (f *File) abortRead() {
+	f.MarkCorrupt()
+	pagefault.Raise(f.data)
+}
+
 func (f *File) checkMismatch(mismatch uint64) {
 	if mismatch != 0 {
-		f.MarkCorrupt()
+		f.abortRead()
 	}
 }
 
-// getRange returns nil for offsets that are corrupt.
+// getRange takes unverified offsets.
 func (f *File) getRange(start, end uint64) []byte {
 	if start > end || end > f.footer.RunsOffset {
-		f.MarkCorrupt()
-		return nil
+		f.abortRead()
 	}
 	return f.data[start:end]
 }
 
-// copyVerified returns a copy of mapped in *buffer, whose capacity extends at least wordSize bytes past it. It returns nil if mapped
+// copyVerified returns a copy of mapped in *buffer, whose capacity extends at least wordSize bytes past it. It aborts the read if mapped
 // is empty, or if its CRC from seed is not expectedChecksum.
 func (f *File) copyVerified(buffer *[]byte, mapped []byte, seed, expectedChecksum uint32) []byte {
 	// The size is not verified yet, and a corrupt one must not cause an allocation as large as the file.
 	isTooLarge := len(mapped)+wordSize > cap(*buffer)
 	if len(mapped) == 0 || isTooLarge && crc32.Update(seed, checksumTable, mapped) != expectedChecksum {
-		f.MarkCorrupt()
-		return nil
+		f.abortRead()
 	}
 	*buffer = append(slices.Grow((*buffer)[:0], len(mapped)+wordSize), mapped...)
 	if crc32.Update(seed, checksumTable, *buffer) != expectedChecksum {
-		f.MarkCorrupt()
-		return nil
+		f.abortRead()
 	}
 	return *buffer
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+	"github.com/gunnarsen-visual/veclog/internal/base/pagefault"
 )
 
 // content is what a test has written.
@@ -97,6 +98,20 @@ func (c *content) hasPositions(f *File) bool {
 	return slices.Equal(c.rows, f.AppendIndexedRows(nil, 0, f.GetRowCount()))
 }
 
+// isCorrectOrAborted reports whether read has returned true, or has been aborted by the corruption of f.
+func isCorrectOrAborted(f *File, read func() (isCorrect bool)) (isCorrect bool) {
+	f.isCorrupt.Store(false)
+	if fault := pagefault.Catch(func() { isCorrect = read() }); fault != nil {
+		return f.IsCorrupt() && fault.IsIn(f.GetBytes())
+	}
+	return isCorrect
+}
+
+func (c *content) hasSelection(f *File, bounds []string, expected []uint32, scratch *Scratch) bool {
+	listed, marked, tested := readSelection(f, bounds, c.rows, scratch)
+	return slices.Equal(expected, listed) && slices.Equal(listed, marked) && slices.Equal(listed, tested)
+}
+
 func drawBounds(random *rand.Rand, limit int) (bounds []string) {
 	for range 1 + random.IntN(2)*random.IntN(12) {
 		term := fmt.Sprint("term-", int(math.Pow(float64(limit), random.Float64())))
@@ -147,12 +162,10 @@ func TestNoCorruptByteGivesAWrongResultUnnoticed(t *testing.T) {
 				require.ErrorIs(t, err, ErrCorrupt)
 				continue
 			}
-			require.True(t, c.hasPositions(f) || f.IsCorrupt(), offset)
+			require.True(t, isCorrectOrAborted(f, func() bool { return c.hasPositions(f) }), offset)
 			for index, pair := range bounds {
-				f.isCorrupt.Store(false)
-				listed, marked, tested := readSelection(f, pair, c.rows, scratch)
-				isCorrect := slices.Equal(expected[index], listed) && slices.Equal(listed, marked) && slices.Equal(listed, tested)
-				require.True(t, isCorrect || f.IsCorrupt(), "offset %d, bounds %q", offset, pair)
+				isCorrect := isCorrectOrAborted(f, func() bool { return c.hasSelection(f, pair, expected[index], scratch) })
+				require.True(t, isCorrect, "offset %d, bounds %q", offset, pair)
 			}
 			require.ErrorIs(t, f.VerifyBody(t.Context().Err), ErrCorrupt)
 		}
@@ -176,7 +189,7 @@ func TestCorruptionOfACursorsBlockGivesNoWrongResultUnnoticed(t *testing.T) {
 		require.NoError(t, err)
 		cursor := f.NewCursor("")
 		data[offset] ^= 1
-		require.True(t, maps.EqualFunc(c.rowsByTerm, readTerms(cursor), slices.Equal) || f.IsCorrupt(), "offset %d", offset)
+		require.True(t, isCorrectOrAborted(f, func() bool { return maps.EqualFunc(c.rowsByTerm, readTerms(cursor), slices.Equal) }), offset)
 	}
 }
 

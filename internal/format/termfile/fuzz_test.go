@@ -3,7 +3,6 @@ package termfile
 import (
 	"bytes"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,9 +30,8 @@ func FuzzDamagedValuesAreCorrectOrCorrupt(f *testing.F) {
 			require.ErrorIs(t, err, ErrCorrupt)
 			return
 		}
-		listed, marked, tested := readSelection(file, bounds, c.rows, &Scratch{})
-		isCorrect := c.hasPositions(file) && slices.Equal(c.listRows(bounds), listed) && slices.Equal(listed, marked) && slices.Equal(listed, tested)
-		require.True(t, isCorrect || file.IsCorrupt())
+		require.True(t, isCorrectOrAborted(file, func() bool { return c.hasPositions(file) }))
+		require.True(t, isCorrectOrAborted(file, func() bool { return c.hasSelection(file, bounds, c.listRows(bounds), &Scratch{}) }))
 	})
 }
 
@@ -48,10 +46,9 @@ func FuzzDamagedWordsAreCorrectOrCorrupt(f *testing.F) {
 			require.ErrorIs(t, err, ErrCorrupt)
 			return
 		}
-		require.True(t, c.hasLengths(file) || file.IsCorrupt())
+		require.True(t, isCorrectOrAborted(file, func() bool { return c.hasLengths(file) }))
 		for _, word := range []string{"word-2", "word-30", "word-32", "word-100"} {
-			file.isCorrupt.Store(false)
-			require.True(t, c.hasWord(file, word, &Scratch{}) || file.IsCorrupt(), word)
+			require.True(t, isCorrectOrAborted(file, func() bool { return c.hasWord(file, word, &Scratch{}) }), word)
 		}
 	})
 }

@@ -38,7 +38,7 @@ func (c *Cursor) SeekOrdinal(ordinal uint32) {
 		c.Advance()
 	}
 	if !c.IsValid() || c.ordinal != ordinal {
-		c.file.MarkCorrupt()
+		c.file.abortRead()
 	}
 }
 

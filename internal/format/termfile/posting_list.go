@@ -118,13 +118,12 @@ func (f *File) readPartition(list postingList, partition uint32, buffer *[]byte)
 	}
 	encoded := f.copyVerified(buffer, mapped, seed, checksum)
 	if len(encoded) < partitionHeaderSize {
-		return deltaReader{}
+		f.abortRead()
 	}
 	header := binary.LittleEndian.Uint32(encoded)
 	r := deltaReader{encoded[partitionHeaderSize : len(encoded)+wordSize], header >> widthBitCount, header % (1 << widthBitCount)}
 	if r.width == 0 || r.width > maxDeltaWidth || int(r.count)*int(r.width) > 8*len(encoded) {
-		f.MarkCorrupt()
-		return deltaReader{}
+		f.abortRead()
 	}
 	return r
 }

@@ -79,7 +79,7 @@ func (f *File) visitRanges(bounds []string, c *Cursor, visit func(c *Cursor, end
 	if len(bounds) == 0 {
 		return
 	}
-	for c.reset(f, bounds[0]); c.IsValid() && !f.IsCorrupt(); c.seekTerm(bounds[0]) {
+	for c.reset(f, bounds[0]); c.IsValid(); c.seekTerm(bounds[0]) {
 		passedCount := sort.Search(len(bounds), func(index int) bool { return bounds[index] > string(c.term) })
 		if passedCount%2 == 1 {
 			visit(c, bounds[passedCount])

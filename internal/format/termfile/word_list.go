@@ -103,7 +103,7 @@ type WordList struct {
 func (f *File) FindWord(l *WordList, word string, meanLength float32, scratch *Scratch) {
 	*l = WordList{file: f, decodedRows: l.decodedRows[:0], decodedFrequencies: l.decodedFrequencies[:0], partitionBuffer: l.partitionBuffer}
 	c := &scratch.cursor
-	if c.reset(f, word); !c.IsValid() || string(c.term) != word || f.IsCorrupt() {
+	if c.reset(f, word); !c.IsValid() || string(c.term) != word {
 		return
 	}
 	if l.count = c.count; c.count <= maxInlineCount {

@@ -132,10 +132,9 @@ func TestNoCorruptByteGivesWrongWordsUnnoticed(t *testing.T) {
 		data := bytes.Clone(c.data)
 		data[offset] ^= 1 << random.IntN(8)
 		if f, err := Open(data); err == nil {
-			require.True(t, c.hasLengths(f) || f.IsCorrupt(), offset)
+			require.True(t, isCorrectOrAborted(f, func() bool { return c.hasLengths(f) }), offset)
 			for _, word := range []string{"word-2", "word-30", "word-32", "word-100"} {
-				f.isCorrupt.Store(false)
-				require.True(t, c.hasWord(f, word, scratch) || f.IsCorrupt(), "offset %d, %s", offset, word)
+				require.True(t, isCorrectOrAborted(f, func() bool { return c.hasWord(f, word, scratch) }), "offset %d, %s", offset, word)
 			}
 		}
 	}

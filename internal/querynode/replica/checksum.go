@@ -88,10 +88,17 @@ func newRowChecksums(fields rowFields, rowCount int, records []byte) *rowChecksu
 
 // readPanelPositions returns the checksum of the positions that it reads: those of the panel at firstRow, up to endRow.
 func readPanelPositions(fields rowFields, firstRow, endRow int, positions *[vector.PanelRowCount]uint64) uint32 {
+	panel := positions[:min(endRow-firstRow, len(positions))]
+	if sealed, isSealed := fields.(*sealedRows); isSealed {
+		sealed.readPositions(firstRow, panel)
+	} else {
+		for index := range panel {
+			panel[index] = fields.getPosition(firstRow + index)
+		}
+	}
 	var hash uint64
-	for index := range min(endRow-firstRow, len(positions)) {
-		positions[index] = fields.getPosition(firstRow + index)
-		hash = mixChecksum(hash, positions[index])
+	for _, position := range panel {
+		hash = mixChecksum(hash, position)
 	}
 	return foldChecksum(hash)
 }
@@ -99,11 +106,18 @@ func readPanelPositions(fields rowFields, firstRow, endRow int, positions *[vect
 // ReadPanelPositions sets the positions of the rows of the panel at firstRow. After ErrCorrupt, which View.GetCorruption
 // also returns, they can have any value.
 func (s *SourceRows) ReadPanelPositions(firstRow int, positions *[vector.PanelRowCount]uint64) error {
-	checksums := s.part.checksums
-	if checksums == nil {
+	if s.part.checksums == nil {
 		readPanelPositions(s.part.fields, firstRow, s.endRow, positions)
-	} else if actual, expected := readPanelPositions(s.part.fields, firstRow, checksums.rowCount, positions), checksums.positionValues[firstRow/vector.PanelRowCount]; actual != expected {
-		return s.part.reportMismatch(firstRow, actual, expected, s.view.reportCorruption)
+		return nil
+	}
+	return s.part.readVerifiedPositions(firstRow, positions, s.view.reportCorruption)
+}
+
+// readVerifiedPositions is SourceRows.ReadPanelPositions for a part with checksums.
+func (p *part) readVerifiedPositions(firstRow int, positions *[vector.PanelRowCount]uint64, reportCorruption func(error)) error {
+	actual := readPanelPositions(p.fields, firstRow, p.checksums.rowCount, positions)
+	if expected := p.checksums.positionValues[firstRow/vector.PanelRowCount]; actual != expected {
+		return p.reportMismatch(firstRow, actual, expected, reportCorruption)
 	}
 	return nil
 }

@@ -41,6 +41,17 @@ func (s *sealedRows) getBatchRow(row int) int {
 
 func (s *sealedRows) getPosition(row int) uint64 { return s.getBatchPosition(s.getBatchRow(row)) }
 
+// readPositions sets positions[i] to getPosition(firstRow + i). It searches the omissions only once.
+func (s *sealedRows) readPositions(firstRow int, positions []uint64) {
+	omittedCount := s.getBatchRow(firstRow) - firstRow
+	for index := range positions {
+		for omittedCount < len(s.omissions) && int(s.omissions[omittedCount]) <= firstRow+index {
+			omittedCount++
+		}
+		positions[index] = s.getBatchPosition(firstRow + index + omittedCount)
+	}
+}
+
 func (s *sealedRows) getBatchPosition(batchRow int) uint64 {
 	if s.droppedCount == 0 {
 		return s.firstPosition + uint64(batchRow)

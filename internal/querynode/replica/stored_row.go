@@ -16,6 +16,7 @@ type StoredRow struct {
 
 // FindLiveRow returns the row at position if it is the latest version of a live key. Any position may be passed:
 // compaction removes the positions that it drops from the superseded set, so a row must also be stored.
+// A corrupt position can make it return another row, so the caller must verify the result, or else use a LivenessTester.
 func (v *View) FindLiveRow(position uint64) (_ StoredRow, isLive bool) {
 	if position > v.applied || v.superseded.contains(position) {
 		return StoredRow{}, false

@@ -84,9 +84,7 @@ func (c *Collection) readLayout(key termquery.Column, read func(*layout)) (isInt
 	if target == nil {
 		return false
 	}
-	target.lock()
-	m := &Matches{columns: []*column{target}, layouts: []*layout{target.layout.retain()}}
-	target.unlock()
+	m := &Matches{columns: []*column{target}, layouts: []*layout{target.retainLayout()}}
 	defer m.Release()
 	m.guardReads(func() { read(m.layouts[0]) })
 	return m.GetError() == nil

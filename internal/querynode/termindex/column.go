@@ -328,6 +328,13 @@ func (c *column) acquireState() columnState {
 	return columnState{c.layout.retain(), c.appendRecentSpansLocked(nil), slices.Clone(c.generations), c.version, c.isClosed}
 }
 
+// retainLayout returns the current layout, which the caller releases.
+func (c *column) retainLayout() *layout {
+	c.lock()
+	defer c.unlock()
+	return c.layout.retain()
+}
+
 func (c *column) close() {
 	c.lock()
 	defer c.unlock()

@@ -44,12 +44,7 @@ type columnMatches struct {
 // startLookups reads no file. The caller releases the result's layout.
 func (c *column) startLookups(lookups []*termquery.Selector, applied []uint64, scratch *scratch) *columnMatches {
 	m := &columnMatches{applied: applied}
-	c.lock()
-	m.layout, scratch.spans = c.layout.retain(), c.appendRecentSpansLocked(scratch.spans[:0])
-	for _, table := range c.memtables {
-		m.memtables = append(m.memtables, table.startLookups(lookups))
-	}
-	c.unlock()
+	m.readColumn(c, lookups, scratch)
 	m.routes = m.layout.getRoutes()
 	for shardIndex, end := range applied {
 		if end > 0 {
@@ -57,6 +52,16 @@ func (c *column) startLookups(lookups []*termquery.Selector, applied []uint64, s
 		}
 	}
 	return m
+}
+
+// readColumn is the part of startLookups that holds the column's lock.
+func (m *columnMatches) readColumn(c *column, lookups []*termquery.Selector, scratch *scratch) {
+	c.lock()
+	defer c.unlock()
+	for _, table := range c.memtables {
+		m.memtables = append(m.memtables, table.startLookups(lookups))
+	}
+	m.layout, scratch.spans = c.layout.retain(), c.appendRecentSpansLocked(scratch.spans[:0])
 }
 
 // selectRows reads the dictionaries.

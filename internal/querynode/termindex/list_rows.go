@@ -89,7 +89,7 @@ func (s *listRows) visitDictionary(threshold uint64, visit func(*termfile.Cursor
 			visit(cursor)
 		}
 	}
-	return !s.IsCorrupt()
+	return true
 }
 
 // getFrequentTerms returns nil unless the segment's frequent terms include all with more than threshold postings. They spare each

@@ -123,7 +123,7 @@ func (m *Matches) iterateSegments(yield func(*segment) bool) {
 	}
 }
 
-// guardReads leaves the report of an unreadable page to GetError.
+// guardReads ends read at corrupt bytes or an unreadable page, and leaves the report to GetError.
 func (m *Matches) guardReads(read func()) {
 	if fault := pagefault.Catch(read); fault != nil {
 		markFaultedSegment(m.iterateSegments, fault)

@@ -223,7 +223,7 @@ func (m *merge) writeRuns(output *termfile.Writer) (rowMap []uint32, minApplied 
 			}
 			minApplied[len(minApplied)-1] = max(minApplied[len(minApplied)-1], run.MinApplied)
 		}
-		if err := cmp.Or(m.checkInputs(), m.worker.addWork(len(positions))); err != nil {
+		if err := m.worker.addWork(len(positions)); err != nil {
 			return nil, nil, err
 		}
 		rowNumbers = output.AddRun(runs[0].ShardIndex, runs[0].Start, runs[count-1].runState.End, positions, rowNumbers[:0])
@@ -242,16 +242,6 @@ func (m *merge) writeRuns(output *termfile.Writer) (rowMap []uint32, minApplied 
 		runs = runs[count:]
 	}
 	return rowMap, minApplied, nil
-}
-
-// checkInputs precedes each use of the inputs' content by the writer, which does not accept arbitrary values.
-func (m *merge) checkInputs() error {
-	for _, input := range m.inputs {
-		if input.IsCorrupt() {
-			return ErrCorrupt
-		}
-	}
-	return nil
 }
 
 // writeTerms merges the dictionaries. There are few inputs, so it finds the lowest term without a heap.
@@ -296,7 +286,7 @@ func (m *merge) writeTerms(output *termfile.Writer, rowMap []uint32) error {
 		for index, row := range rows {
 			rows[index] = rowMap[row]
 		}
-		if err := cmp.Or(m.checkInputs(), output.GetError(), m.worker.addWork(termWork*len(lowest)+len(rows))); err != nil {
+		if err := cmp.Or(output.GetError(), m.worker.addWork(termWork*len(lowest)+len(rows))); err != nil {
 			return err
 		}
 		if m.hasDeadRows {

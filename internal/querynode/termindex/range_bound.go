@@ -16,13 +16,8 @@ func (c *Collection) FindBound(key termquery.Column, values termquery.ValueRange
 	if target == nil {
 		return "", false
 	}
-	target.lock()
-	m := &Matches{columns: []*column{target}, layouts: []*layout{target.layout.retain()}}
-	tables := make([]tableRows, len(target.memtables))
-	for index, table := range target.memtables {
-		tables[index] = table.tableRows
-	}
-	target.unlock()
+	current, tables := target.retainRows()
+	m := &Matches{columns: []*column{target}, layouts: []*layout{current}}
 	defer m.Release()
 	m.guardReads(func() {
 		if bound, isFound = findNearestBound(m, tables, values, isDescending, rowCount); !isFound {
@@ -42,10 +37,21 @@ func (c *Collection) FindBound(key termquery.Column, values termquery.ValueRange
 	return bound, isFound
 }
 
+// retainRows is retainLayout, with the rows that the memtables have at that time.
+func (c *column) retainRows() (*layout, []tableRows) {
+	c.lock()
+	defer c.unlock()
+	tables := make([]tableRows, len(c.memtables))
+	for index, table := range c.memtables {
+		tables[index] = table.tableRows
+	}
+	return c.layout.retain(), tables
+}
+
 // findNearestBound returns the nearest term at which any one file of m, or any of tables, has rowCount rows of values.
 func findNearestBound(m *Matches, tables []tableRows, values termquery.ValueRange, isDescending bool, rowCount int) (bound string, isFound bool) {
 	narrowValues := func(term []byte, exists bool) {
-		// A corrupt file can yield any term.
+		// NewCursorAtPosting follows the unverified block index, so a corrupt file can yield a later term.
 		if exists && values.Start <= string(term) && string(term) < values.End {
 			bound, isFound = string(term), true
 			values, _ = values.SplitAt(bound, isDescending)
