@@ -98,6 +98,9 @@ func printRecoveryPlan(output io.Writer, plan *quorumrecovery.Plan) error {
 	if plan.Interrupted {
 		fmt.Fprintln(output, "An interrupted recovery has frozen the collection.")
 	}
+	if plan.HistoryConflict != "" {
+		fmt.Fprintln(output, "The object store has rows that the logs or the metadata lack. They are kept, and the logs' other rows follow them as later writes.")
+	}
 	for _, node := range plan.AbsentNodes {
 		fmt.Fprintf(output, "Log node %s did not answer: %v\n", node.Name, node.Err)
 	}

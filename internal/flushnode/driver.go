@@ -10,7 +10,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
@@ -23,8 +22,9 @@ type epochDriver struct {
 	cancel  context.CancelCauseFunc
 	actions sync.WaitGroup
 	index   *indexer.Shard
-	// subscription is nil until adoption has finished. Only run's goroutine uses it.
-	subscription *logclient.Subscription
+	// subscription is nil until adoption has finished. Only run's goroutine uses it and isStoreVerified.
+	subscription    *logclient.Subscription
+	isStoreVerified bool
 
 	// worker.mutex guards the fields below.
 	machine *shardowner.Machine
@@ -60,7 +60,7 @@ func (d *epochDriver) run(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 		timer.Reset(d.pollMachine(ctx))
-		d.updateSubscription()
+		d.updateSubscription(ctx)
 	}
 }
 
@@ -70,29 +70,13 @@ const inheritanceTimeout = 5 * time.Second
 // sealInheritedRows requests a seal of the rows that earlier owners have left in the log, as soon as they may be a seal interval old.
 func (d *epochDriver) sealInheritedRows(ctx context.Context, checkpoint uint64) {
 	w := d.worker
-	var inheritedHead uint64
-	var firstFenceTime time.Time
-	err := wait.RetryPolicy{
-		Backoff: wait.NewConstantBackoff(refenceDelay), IsPermanent: func(err error) bool { return errors.Is(err, logclient.ErrDropped) },
-	}.Run(ctx, func(ctx context.Context) error {
-		if err := w.node.inheritancePermits.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer w.node.inheritancePermits.Release(1)
-		// A group without a quorum must not keep its permit.
-		ctx, cancel := context.WithTimeout(ctx, inheritanceTimeout)
-		defer cancel()
-		err := w.node.log.ReadHeads(ctx, w.collection.schema, logclient.HeadsRequest{
-			Shards: []uint32{w.id.Index}, OnHead: func(_ uint32, head uint64) { inheritedHead = head },
-		})
-		if err == nil && inheritedHead > checkpoint {
-			firstFenceTime, _ = w.node.runtime.Meta.GetFirstFenceTime(ctx, w.id) // Without it, the seal is due at once.
-		}
-		return err
-	})
-	if err != nil {
+	inheritedHead, err := w.readHead(ctx)
+	if err != nil || inheritedHead <= checkpoint {
 		return
 	}
+	readContext, cancel := context.WithTimeout(ctx, inheritanceTimeout)
+	defer cancel()
+	firstFenceTime, _ := w.node.runtime.Meta.GetFirstFenceTime(readContext, w.id) // Without it, the seal is due at once.
 	if wait.Sleep(ctx, time.Until(firstFenceTime.Add(time.Duration(w.collection.schema.SealIntervalNs)))) == nil {
 		w.requestSeal(inheritedHead)
 	}
@@ -109,7 +93,7 @@ func (d *epochDriver) pollMachine(ctx context.Context) (delay time.Duration) {
 	d.worker.publishFlushedPositionLocked()
 	d.index.SetManifest(d.machine.GetManifest())
 	if d.machine.IsFenced() {
-		d.cancel(metastore.ErrFenced)
+		d.cancel(d.machine.GetEndCause())
 	}
 	delay = math.MaxInt64
 	if deadline := d.machine.GetDeadline(); !deadline.IsZero() {
@@ -136,12 +120,14 @@ func (d *epochDriver) sealIfPausedLocked(now time.Time) time.Time {
 func (d *epochDriver) runAction(ctx context.Context, action *shardowner.Action) {
 	w := d.worker
 	err := w.node.executeAction(ctx, action)
-	if ctx.Err() == nil {
+	// A conflict would follow the shard to any other node.
+	_, isConflict := errors.AsType[*shardowner.ConflictError](err)
+	if ctx.Err() == nil && !isConflict {
 		w.node.shardHealth.recordResult(time.Now(), w.id, action.Kind, err)
 	}
-	if err != nil {
+	if err != nil && !isConflict {
 		w.node.reportFailure(ctx, string(action.Kind), w.id.String(), err)
-	} else if seal, visitRows := action.GetUploadedSeal(); visitRows != nil {
+	} else if seal, visitRows := action.GetUploadedSeal(); err == nil && visitRows != nil {
 		d.index.OfferSeal(seal, visitRows, action.Size)
 	}
 	w.mutex.Lock()
@@ -170,17 +156,25 @@ func (n *flushNode) executeAction(ctx context.Context, action *shardowner.Action
 	return runAttempt(ctx, action.Size, action.FailureCount, func(ctx context.Context) error { return action.Execute(ctx, &n.environment) })
 }
 
-func (d *epochDriver) updateSubscription() {
+func (d *epochDriver) updateSubscription(ctx context.Context) {
 	w := d.worker
 	w.mutex.Lock()
 	position, ready := d.machine.GetReadPosition()
+	adopted, isStoreVerified := d.machine.GetAdoptedSeal(), d.machine.IsStoreVerified()
 	resume := d.paused && !d.machine.IsFull() && w.node.budget.admitResume(d.chargedSize, w.pollNeeded)
 	d.paused = d.paused && !resume
 	w.mutex.Unlock()
+	if isStoreVerified && !d.isStoreVerified {
+		d.isStoreVerified = true
+		w.setConflict("")
+	}
 	if resume {
 		d.subscription.Resume()
 	} else if ready && d.subscription == nil {
 		d.subscription = w.node.log.Subscribe(w.collection.schema, w.id.Index, position, d)
+		if adopted != nil {
+			d.actions.Go(func() { d.checkLogReachesSeal(ctx, adopted.SegmentID) })
+		}
 	}
 }
 

@@ -64,6 +64,7 @@ type flushNode struct {
 	dropCleanupNeeded  wait.Signal
 	storage            *storageMonitor
 	shardHealth        shardHealth
+	conflicts          conflictTable
 	// failureLog limits the log volume when an outage fails every shard at once.
 	failureLog *rate.Limiter
 	failures   sensor.Window
@@ -102,6 +103,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		dropCleanupNeeded:  wait.NewSignal(),
 		storage:            &storageMonitor{store: store, options: storeOptions, probeNeeded: wait.NewSignal()},
 		shardHealth:        shardHealth{series: map[operationKey]failureSeries{}},
+		conflicts:          conflictTable{descriptions: map[*shardWorker]string{}},
 		failureLog:         rate.NewLimiter(1, 10),
 		workers:            map[shard.ID]*shardWorker{},
 	}

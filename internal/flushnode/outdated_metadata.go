@@ -2,6 +2,7 @@ package flushnode
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -23,9 +24,12 @@ func (n *flushNode) checkMetadataIsCurrent(ctx context.Context) error {
 		return err
 	}
 	state, err := n.runtime.Catalog.Sync(ctx)
-	storeRevision := revisions[len(revisions)-1]
-	if err != nil || storeRevision <= state.Revision {
+	if err != nil {
 		return err
+	}
+	storeRevision := revisions[len(revisions)-1]
+	if storeRevision <= state.Revision {
+		return n.checkCollectionsAreKnown(ctx, storeRevision)
 	}
 	reservedGeneration, err := bucket.FindReservedGeneration(ctx, n.environment.Store)
 	if err != nil {
@@ -35,6 +39,34 @@ func (n *flushNode) checkMetadataIsCurrent(ctx context.Context) error {
 	}
 	return fmt.Errorf("%w: it has the catalog of revision %d, so the meta nodes are outdated at revision %d; if their current disks are lost, run `veclog declare-lost`",
 		bucket.ErrUnusable, storeRevision, state.Revision)
+}
+
+// checkCollectionsAreKnown refuses metadata from an old disk whose revision has since passed that of the store's catalog.
+// The next catalog would omit the collections that the disk lacks, and a restore would take them as dropped.
+func (n *flushNode) checkCollectionsAreKnown(ctx context.Context, storeRevision int64) error {
+	if storeRevision < n.runtime.Meta.GetRebuiltGeneration() {
+		// The rebuild has reported the collections that it could not recover.
+		return nil
+	}
+	stored, err := bucket.ReadCatalog(ctx, n.environment.Store, storeRevision)
+	if errors.Is(err, bucket.ErrCorrupt) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	state := n.runtime.Catalog.GetState()
+	for _, entry := range stored.Collections {
+		if state.Collections[entry.ID] != nil || state.Restores[entry.ID] != nil {
+			continue
+		}
+		if extended, err := n.runtime.Meta.AddArchivedTombstones(ctx, state, []uint64{entry.ID}); err != nil {
+			return err
+		} else if !extended.Dropped[entry.ID] {
+			return fmt.Errorf("%w: it has the collection %q, which the meta nodes do not know, so they are outdated; "+
+				"if their current disks are lost, start them with empty directories and run `veclog declare-lost`", bucket.ErrUnusable, entry.Name)
+		}
+	}
+	return nil
 }
 
 // checkRebuiltManifests refuses a rebuild of the metadata whose manifests the former meta nodes have outdated since. It checks

@@ -55,6 +55,7 @@ func (n *flushNode) startWorker(ctx context.Context, collection *ownedCollection
 }
 
 func (w *shardWorker) runEpochs(ctx context.Context) {
+	defer w.setConflict("")
 	select {
 	case <-w.collection.schemaStored:
 	case <-ctx.Done():
@@ -79,7 +80,13 @@ func (w *shardWorker) runEpoch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return newEpochDriver(w, shardowner.New(w.buildMachineConfig(), current, w.node.clock.Now())).run(ctx)
+	machine := shardowner.New(w.buildMachineConfig(), current, w.node.clock.Now())
+	err = newEpochDriver(w, machine).run(ctx)
+	if description := w.confirmConflict(ctx, err, machine.GetManifest()); description != "" {
+		w.setConflict(description)
+		_ = wait.Sleep(ctx, conflictRetryDelay) // The caller checks ctx.
+	}
+	return err
 }
 
 func (w *shardWorker) fenceShard(ctx context.Context) (manifest.Manifest, error) {

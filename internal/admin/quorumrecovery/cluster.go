@@ -87,6 +87,7 @@ func (c Cluster) planCollection(ctx context.Context, state *metastore.CatalogSta
 		return nil, err
 	}
 	plan.Interrupted = c.Catalog.GetState().Fenced[collection.Id]
+	plan.HistoryConflict = c.Catalog.GetState().GetHistoryConflict(collection.Id)
 	return plan, nil
 }
 

@@ -2,7 +2,9 @@ package quorumrecovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +21,8 @@ import (
 )
 
 const concurrentShardCount = 16
+
+var errLogTruncated = errors.New("the log is truncated")
 
 // CopyShards implements Operations.
 func (c Cluster) CopyShards(ctx context.Context, plan *Plan, targetID uint64) (map[uint32]manifest.Manifest, error) {
@@ -51,33 +55,20 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	if err != nil {
 		return manifest.Manifest{}, err
 	}
-	shardPlan := plan.UpdateShard(index, current)
-	// A flush node commits the seal of an earlier owner only after it has read the same rows from the log.
-	if !shardPlan.HasQuorum {
-		uncommitted, err := source.FindLongestSeal(ctx, current.Checkpoint, func() {})
-		if err != nil {
-			return manifest.Manifest{}, err
-		}
-		if uncommitted != nil && uncommitted.End > shardPlan.LastPosition {
-			current = current.AppendSeal(*uncommitted)
-			shardPlan = plan.UpdateShard(index, current)
-		}
+	current, tail, err := c.mergeStoredRows(ctx, plan, source, current)
+	if err != nil {
+		return manifest.Manifest{}, err
 	}
 	copied, err := copier.CopyShard(ctx, index, current, func(manifest.Segment) {})
-	if err != nil || shardPlan.SourceNode == "" {
+	if err != nil || tail.Checkpoint == tail.LastPosition {
 		return copied, err
 	}
+	// The offset is zero unless the log has assigned positions of the object store again.
+	offset := copied.Checkpoint - tail.Checkpoint
 	visitRows := func(visit func(position uint64, row record.Row) error) error {
-		afterPosition := shardPlan.Checkpoint
-		for _, logSource := range shardPlan.ListSources() {
-			if err := c.visitLog(ctx, source.ID, logSource, afterPosition, visit); err != nil {
-				return err
-			}
-			afterPosition = logSource.LastPosition
-		}
-		return nil
+		return c.visitLogs(ctx, source.ID, tail, func(position uint64, row record.Row) error { return visit(position+offset, row) })
 	}
-	seal, err := target.CreateSegment(ctx, manifest.SegmentID{Start: shardPlan.Checkpoint, End: shardPlan.LastPosition}, func(writer *segment.Writer) error {
+	seal, err := target.CreateSegment(ctx, manifest.SegmentID{Start: copied.Checkpoint, End: tail.LastPosition + offset}, func(writer *segment.Writer) error {
 		// A segment's columns precede its rows, so the log is read twice.
 		hasVersions := false
 		if err := visitRows(func(_ uint64, row record.Row) error {
@@ -99,6 +90,18 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	return first, nil
 }
 
+// visitLogs visits the shard's rows in (plan.Checkpoint, plan.LastPosition].
+func (c Cluster) visitLogs(ctx context.Context, id shard.ID, plan ShardPlan, visit func(position uint64, row record.Row) error) error {
+	afterPosition := plan.Checkpoint
+	for _, source := range plan.ListSources() {
+		if err := c.visitLog(ctx, id, source, afterPosition, visit); err != nil {
+			return err
+		}
+		afterPosition = max(afterPosition, source.LastPosition)
+	}
+	return nil
+}
+
 // visitLog visits the shard's rows after afterPosition, through the record that holds source.LastPosition.
 func (c Cluster) visitLog(ctx context.Context, id shard.ID, source LogSource, afterPosition uint64, visit func(position uint64, row record.Row) error) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -115,11 +118,13 @@ func (c Cluster) visitLog(ctx context.Context, id shard.ID, source LogSource, af
 	}
 	for position := afterPosition + 1; position <= source.LastPosition; {
 		response, err := call.Recv()
-		if err != nil {
+		if errors.Is(err, io.EOF) {
+			return fmt.Errorf("%w: node %s lacks position %d", errLogTruncated, source.Node, position)
+		} else if err != nil {
 			return fmt.Errorf("read position %d from node %s: %w", position, source.Node, err)
 		}
 		if response.FirstPosition != position {
-			return fmt.Errorf("node %s returned position %d, expected %d", source.Node, response.FirstPosition, position)
+			return fmt.Errorf("%w: node %s returned position %d, expected %d", errLogTruncated, source.Node, response.FirstPosition, position)
 		}
 		decoded, err := record.Decode(response.Record)
 		if err != nil {

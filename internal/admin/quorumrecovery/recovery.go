@@ -52,6 +52,8 @@ type Plan struct {
 	Shards       []ShardPlan
 	// Interrupted means that an earlier recovery has frozen the collection and did not complete.
 	Interrupted bool
+	// HistoryConflict is empty, or describes how the object store contradicts the logs or the metadata.
+	HistoryConflict string
 
 	// survivors and quarantined hold the running and the quarantined replicas of PresentNodes, by group.
 	survivors, quarantined map[uint32][]replica
@@ -70,13 +72,13 @@ type AbsentNode struct {
 }
 
 // IsNeeded reports whether the collection cannot serve without a recovery.
-func (p *Plan) IsNeeded() bool { return p.Interrupted || p.lacksQuorum() }
+func (p *Plan) IsNeeded() bool { return p.Interrupted || p.HistoryConflict != "" || p.lacksQuorum() }
 
 func (p *Plan) lacksQuorum() bool {
 	return slices.ContainsFunc(p.Shards, func(s ShardPlan) bool { return !s.HasQuorum })
 }
 
-// BuildPlan inspects the collection's replicas on nodes and changes nothing. It does not set Interrupted.
+// BuildPlan inspects the collection's replicas on nodes and changes nothing. It sets neither Interrupted nor HistoryConflict.
 func BuildPlan(ctx context.Context, operations Operations, collection *metapb.Collection, nodes []string) (*Plan, error) {
 	return buildPlan(ctx, operations, collection, nodes, false)
 }

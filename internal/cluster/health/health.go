@@ -60,6 +60,8 @@ type Node struct {
 type Collection struct {
 	Name     string
 	IsFenced bool
+	// HistoryConflict is empty, or describes how the object store contradicts the logs or the metadata, and the remedy.
+	HistoryConflict string
 	// UnfinishedSwitch is empty, or describes a change of the write state during which the collection refuses writes.
 	UnfinishedSwitch string
 	// IsNew means that the collection appeared within GetCreationGracePeriod.

@@ -36,6 +36,10 @@ func (d *diagnosis) addShardImpacts(collection Collection, shard Shard) {
 		d.addShardImpact(d.explainBy(nil, "`veclog recover` has not finished with collection "+collection.Name), impact{Critical, "writes fail", writes}, collection.Name)
 		return
 	}
+	if collection.HistoryConflict != "" {
+		d.addShardImpact(d.explainBy(nil, collection.HistoryConflict), impact{Critical, "writes are refused, and reads may lack flushed rows", writes}, collection.Name)
+		return
+	}
 	if collection.UnfinishedSwitch != "" {
 		d.addShardImpact(d.explainBy(nil, collection.UnfinishedSwitch), impact{Critical, "writes are refused, and clients retry them", writes}, collection.Name)
 	}

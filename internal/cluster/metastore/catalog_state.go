@@ -77,6 +77,8 @@ type CatalogState struct {
 	Restores            map[uint64]*metapb.Restore
 
 	keyCount int64
+	// conflictReporters holds those of Nodes that have history conflicts.
+	conflictReporters []*metapb.Node
 	// gatewayProcesses holds the process IDs that log nodes admit.
 	gatewayProcesses map[uint64]bool
 	// livenessRevisions holds the revision of the last registration of each of LiveNodes.
@@ -208,6 +210,9 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 		return func(s *CatalogState) {
 			if s.Nodes[name] = node; isAdmittedGateway(node) {
 				s.gatewayProcesses[node.ProcessId] = true
+			}
+			if len(node.HistoryConflicts) > 0 {
+				s.conflictReporters = append(s.conflictReporters, node)
 			}
 		}, node.UnmarshalVT(value)
 	case retirementKey:

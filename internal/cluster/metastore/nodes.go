@@ -65,6 +65,21 @@ func (r *Registration) SetHasFailingShards(hasFailingShards bool) {
 	r.updateRecord(func(record *metapb.Node) { record.HasFailingShards = hasFailingShards })
 }
 
+// SetHistoryConflicts changes that field of the record, which is stored after the next lease renewal.
+func (r *Registration) SetHistoryConflicts(descriptions map[uint64]string) {
+	r.updateRecord(func(record *metapb.Node) { record.HistoryConflicts = descriptions })
+}
+
+// GetHistoryConflict returns the conflict that a live flush node reports for a collection, with its remedy, or "".
+func (s *CatalogState) GetHistoryConflict(collectionID uint64) (description string) {
+	for _, node := range s.conflictReporters {
+		if s.LiveNodes[node.Name] {
+			description = max(description, node.HistoryConflicts[collectionID])
+		}
+	}
+	return description
+}
+
 func (r *Registration) updateRecord(update func(*metapb.Node)) {
 	for {
 		current := r.record.Load()

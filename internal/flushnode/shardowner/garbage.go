@@ -105,7 +105,7 @@ func (b garbageReadState) isGarbage(id manifest.SegmentID) bool {
 // accepts an output of the current epoch only once a later output covers that.
 func IsReplaced(committed manifest.Manifest, id manifest.SegmentID) bool {
 	return garbageReadState{manifest: committed}.isGarbage(id) ||
-		!id.IsSeal() && slices.ContainsFunc(committed.Segments, func(output manifest.Segment) bool { return isReplacedBy(id, output.SegmentID) })
+		!id.IsSeal() && slices.ContainsFunc(committed.Segments, func(output manifest.Segment) bool { return id.IsReplacedBy(output.SegmentID) })
 }
 
 func (m *Machine) getLowWatermark() uint64 {
@@ -166,6 +166,9 @@ type manifestCopy struct {
 
 func (o *manifestCopy) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
 	err := objects.WriteManifestCopy(ctx, o.manifest)
+	if errors.Is(err, bucket.ErrOtherManifest) {
+		return &ConflictError{Key: manifest.GetCopyKey(objects.ID, o.manifest.Version)}
+	}
 	if o.conflictIsCorrupt = errors.Is(err, manifest.ErrMalformed); o.conflictIsCorrupt {
 		environment.Counters.CorruptObjects.Add(1)
 		return nil
@@ -205,6 +208,11 @@ func (o *garbageCollection) execute(ctx context.Context, environment *Environmen
 	if err != nil {
 		return err
 	}
+	if len(listing.CopyVersions) > 0 && slices.Max(listing.CopyVersions) > o.readState.manifest.Version {
+		// This owner stores no copy during a cycle.
+		return &ConflictError{Key: manifest.GetCopyKey(objects.ID, slices.Max(listing.CopyVersions))}
+	}
+	o.removeLastCopies(&listing)
 	if !o.replacementLimit.IsZero() {
 		if err := o.removeRecentGarbage(ctx, objects, &listing); err != nil {
 			return err
@@ -232,6 +240,16 @@ func (o *garbageCollection) execute(ctx context.Context, environment *Environmen
 	return nil
 }
 
+// removeLastCopies removes from listing the segments that overlap a missing segment of the manifest, because no other object has their rows.
+func (o *garbageCollection) removeLastCopies(listing *manifest.Listing) {
+	missing := slices.DeleteFunc(slices.Clone(o.readState.manifest.Segments), func(entry manifest.Segment) bool {
+		return slices.Contains(listing.Segments, entry.SegmentID)
+	})
+	listing.Segments = slices.DeleteFunc(listing.Segments, func(id manifest.SegmentID) bool {
+		return slices.ContainsFunc(missing, func(entry manifest.Segment) bool { return id.Start < entry.End && entry.Start < id.End })
+	})
+}
+
 // removeRecentGarbage reduces listing to the objects that a manifest copy shows as replaced by replacementLimit.
 func (o *garbageCollection) removeRecentGarbage(ctx context.Context, objects bucket.Shard, listing *manifest.Listing) error {
 	earlier, err := objects.FindNewestManifestCopy(ctx, listing.CopyVersions, func(stored manifest.Manifest) bool {
@@ -244,14 +262,9 @@ func (o *garbageCollection) removeRecentGarbage(ctx context.Context, objects buc
 	})
 	listing.CopyVersions = slices.DeleteFunc(listing.CopyVersions, func(version uint64) bool { return version >= earlier.Version })
 	listing.Segments = slices.DeleteFunc(listing.Segments, func(id manifest.SegmentID) bool {
-		return !slices.ContainsFunc(earlier.Segments, func(output manifest.Segment) bool { return isReplacedBy(id, output.SegmentID) })
+		return !slices.ContainsFunc(earlier.Segments, func(output manifest.Segment) bool { return id.IsReplacedBy(output.SegmentID) })
 	})
 	return err
-}
-
-// isReplacedBy relies on the order of IDs: that of an output is allocated after the commits of its inputs.
-func isReplacedBy(id, output manifest.SegmentID) bool {
-	return output.Start <= id.Start && id.End <= output.End && cmp.Or(cmp.Compare(id.Epoch, output.Epoch), cmp.Compare(id.Sequence, output.Sequence)) < 0
 }
 
 func (o *garbageCollection) selectUnpinnedGarbage(ctx context.Context, pins PinReader, shardID shard.ID, stored []manifest.SegmentID) ([]manifest.SegmentID, error) {

@@ -51,7 +51,8 @@ type Machine struct {
 	config Config
 	// manifest is the last version known to be committed.
 	manifest manifest.Manifest
-	fenced   bool
+	// endCause is nil until the epoch has ended.
+	endCause error
 	// lastSequence numbers the object names that include the epoch.
 	lastSequence uint64
 	// commitRequested asks for a new manifest version even if no segment changes.
@@ -74,7 +75,7 @@ func New(config Config, current manifest.Manifest, now time.Time) *Machine {
 	m.resumePurge(now)
 	m.resumeRetention()
 	m.resumeGarbageCollection(now)
-	m.startAction(Adopt, &adoption{checkpoint: current.Checkpoint})
+	m.startAction(Adopt, &adoption{manifest: current})
 	return m
 }
 
@@ -91,20 +92,26 @@ func (m *Machine) GetManifest() manifest.Manifest { return m.manifest }
 func (m *Machine) GetKeyCache() *compaction.KeyCache { return m.keys }
 
 // IsFenced reports whether the epoch has ended. The machine then issues no further action.
-func (m *Machine) IsFenced() bool { return m.fenced }
+func (m *Machine) IsFenced() bool { return m.endCause != nil }
+
+// GetEndCause returns nil, metastore.ErrFenced or a *ConflictError.
+func (m *Machine) GetEndCause() error { return m.endCause }
 
 // Poll returns the actions that are due. The driver calls it after each event and at GetDeadline.
 func (m *Machine) Poll(now time.Time) []*Action {
 	m.deadline = time.Time{}
 	defer m.cancelObsoleteRequests()
-	if m.fenced {
+	if m.IsFenced() {
 		return nil
 	}
-	m.planSeal(now)
-	m.planCompaction(now)
-	m.planRetention(now)
-	m.planCommit(now)
-	m.planGarbageCollection(now)
+	// Adoption first compares the manifest with the object store.
+	if m.sealing.reading {
+		m.planSeal(now)
+		m.planCompaction(now)
+		m.planRetention(now)
+		m.planCommit(now)
+		m.planGarbageCollection(now)
+	}
 	var due []*Action
 	for _, action := range m.slots {
 		if action != nil && !action.running && m.isDue(now, action.retryTime) {
@@ -126,13 +133,13 @@ func (m *Machine) Complete(now time.Time, action *Action, err error) {
 	if action.permits != nil {
 		action.permits.release()
 	}
-	switch {
-	case m.fenced:
+	switch _, isConflict := errors.AsType[*ConflictError](err); {
+	case m.IsFenced():
 	case err == nil:
 		m.slots[action.Kind.getSlot()] = nil
 		action.operation.applyResult(m, now)
-	case errors.Is(err, metastore.ErrFenced):
-		m.fenced = true
+	case errors.Is(err, metastore.ErrFenced) || isConflict:
+		m.endCause = err
 	case action.Kind.getSlot() == compactionSlot || action.Kind.getSlot() == tailSlot:
 		m.slots[action.Kind.getSlot()] = nil
 		m.compaction.abandonJob(now, action.operation, err)

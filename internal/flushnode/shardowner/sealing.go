@@ -20,10 +20,10 @@ type sealingState struct {
 	uncommitted   *manifest.Segment
 	// uncommittedEntry is the Raft entry that holds the last position of uncommitted.
 	uncommittedEntry shard.EntryID
-	// adopted is a seal of an earlier owner. A segment does not name its Raft entry, so the seal becomes uncommitted only
-	// once Append has received its last record. skippedPosition is the last position that Append has discarded meanwhile.
-	adopted         *manifest.Segment
-	skippedPosition uint64
+	// adopted is a seal of an earlier owner. It becomes uncommitted only once Append has received the same rows. skippedPosition
+	// is the last position that Append has discarded meanwhile, and unmatchedHashSum is the seal's sum of row hashes minus theirs.
+	adopted                           *manifest.Segment
+	skippedPosition, unmatchedHashSum uint64
 	// pendingSequence is nonzero while the rows go, or have gone uncommitted, to a name with the epoch.
 	pendingSequence uint64
 

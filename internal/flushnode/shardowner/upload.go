@@ -32,14 +32,33 @@ func (u *upload) execute(ctx context.Context, environment *Environment, objects 
 	environment.Counters.UploadedRows.Add(u.result.RowCount)
 	environment.Counters.UploadedBytes.Add(u.result.Size)
 	if errors.Is(err, objectstore.ErrExists) {
-		// The stored object has the same rows, but another program version may have encoded them differently.
-		u.result, err = objects.VerifySeal(ctx, u.id)
+		u.result, err = u.verifyStoredSeal(ctx, objects)
 	}
 	if u.conflictIsCorrupt = errors.Is(err, segment.ErrCorrupt); u.conflictIsCorrupt {
 		environment.Counters.CorruptObjects.Add(1)
 		return nil
 	}
 	return err
+}
+
+// verifyStoredSeal compares rows and not bytes, because another program version may have encoded them differently.
+func (u *upload) verifyStoredSeal(ctx context.Context, objects bucket.Shard) (manifest.Segment, error) {
+	stored, err := objects.VerifySeal(ctx, u.id)
+	if err != nil {
+		return stored, err
+	}
+	unmatchedHashSum, err := sumRowHashes(ctx, objects, stored)
+	if err != nil {
+		return stored, err
+	}
+	err = u.buffer.visitRows(func(position uint64, row record.Row) error {
+		unmatchedHashSum -= bucket.HashRow(position, row)
+		return nil
+	})
+	if err == nil && unmatchedHashSum != 0 {
+		err = &ConflictError{Key: u.id.GetObjectKey(objects.ID), IsInLog: true}
+	}
+	return stored, err
 }
 
 // GetUploadedSeal returns the segment that a successful action has uploaded, and a function that visits its rows in the

@@ -3,6 +3,7 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +26,11 @@ type SegmentID struct {
 
 // IsSeal reports whether the segment was written from the log, and so holds every row of its range.
 func (id SegmentID) IsSeal() bool { return id.Epoch == 0 }
+
+// IsReplacedBy relies on the order of IDs: that of an output is allocated after the commits of its inputs.
+func (id SegmentID) IsReplacedBy(output SegmentID) bool {
+	return output.Start <= id.Start && id.End <= output.End && cmp.Or(cmp.Compare(id.Epoch, output.Epoch), cmp.Compare(id.Sequence, output.Sequence)) < 0
+}
 
 // Segment describes one immutable object.
 type Segment struct {
@@ -144,4 +150,13 @@ func (m Manifest) ReplaceSegments(first, limit int, output Segment) Manifest {
 // Contains reports whether m names the segment id.
 func (m Manifest) Contains(id SegmentID) bool {
 	return slices.ContainsFunc(m.Segments, func(segment Segment) bool { return segment.SegmentID == id })
+}
+
+// Continues reports whether m has each segment of earlier with the same checksum, or a replacement.
+func (m Manifest) Continues(earlier Manifest) bool {
+	return !slices.ContainsFunc(earlier.Segments, func(old Segment) bool {
+		return !slices.ContainsFunc(m.Segments, func(current Segment) bool {
+			return current.SegmentID == old.SegmentID && current.Checksum == old.Checksum || old.IsReplacedBy(current.SegmentID)
+		})
+	})
 }

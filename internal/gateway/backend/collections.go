@@ -204,7 +204,7 @@ func (c *CollectionCache) evictDropped() {
 }
 
 // CheckNotFenced returns an error once a recovery has begun to copy target, or has replaced it, and once a drop has begun to
-// keep its last state. Either may lack a write that commits afterwards.
+// keep its last state. Either may lack a write that commits afterwards. It also fails while the object store contradicts the logs or the metadata.
 func (c *CollectionCache) CheckNotFenced(target *Collection) error {
 	state := c.catalog.GetState()
 	if state.CollectionSnapshots[target.Schema.Id] != nil {
@@ -215,6 +215,9 @@ func (c *CollectionCache) CheckNotFenced(target *Collection) error {
 	}
 	if state.Replacing[target.Schema.Id] {
 		return apierror.New(codes.Unavailable, "collection %q is being replaced by veclog restore", target.Schema.Name)
+	}
+	if conflict := state.GetHistoryConflict(target.Schema.Id); conflict != "" {
+		return apierror.New(codes.Unavailable, "%s", conflict)
 	}
 	return nil
 }

@@ -61,6 +61,7 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 	for _, name := range slices.Sorted(maps.Keys(state.CollectionsByName)) {
 		id, gracePeriod := state.CollectionsByName[name].Id, health.GetCreationGracePeriod(state.CollectionsByName[name].ShardCount)
 		observed := health.Collection{Name: name, IsFenced: state.Fenced[id], IsNew: time.Since(state.DiscoveryTimes[id]) < gracePeriod}
+		observed.HistoryConflict = state.GetHistoryConflict(id)
 		observed.UnfinishedSwitch = backend.DescribeUnfinishedSwitch(state, id)
 		if index := state.Indexes[id]; index != nil {
 			observed.Index = SummarizeIndex(index, listIndexStatuses(id, shardsByCollection[id], nodes))

@@ -21,7 +21,7 @@ func (s Shard) WriteManifestCopy(ctx context.Context, committed manifest.Manifes
 	}
 	stored, err := s.readManifestCopy(ctx, committed.Version)
 	if err == nil && !slices.Equal(stored.Segments, committed.Segments) {
-		err = fmt.Errorf("%w: %s differs from the committed version", manifest.ErrMalformed, key)
+		err = fmt.Errorf("%s: %w", key, ErrOtherManifest)
 	}
 	return err
 }

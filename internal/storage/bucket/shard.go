@@ -93,14 +93,10 @@ func (s Shard) VerifySeal(ctx context.Context, id manifest.SegmentID) (manifest.
 	return s.verifyObject(ctx, id, true)
 }
 
-// FindLongestSeal returns the longest intact seal that starts at the position start, or nil if there is none.
+// FindLongestSeal returns the longest intact seal of listing that starts at the position start, or nil if there is none.
 // It calls onCorrupt for each longer seal that is corrupt.
-func (s Shard) FindLongestSeal(ctx context.Context, start uint64, onCorrupt func()) (*manifest.Segment, error) {
-	listing, err := s.ListObjects(ctx)
-	if err != nil {
-		return nil, err
-	}
-	candidates := slices.DeleteFunc(listing.Segments, func(id manifest.SegmentID) bool { return !id.IsSeal() || id.Start != start })
+func (s Shard) FindLongestSeal(ctx context.Context, listing manifest.Listing, start uint64, onCorrupt func()) (*manifest.Segment, error) {
+	candidates := slices.DeleteFunc(slices.Clone(listing.Segments), func(id manifest.SegmentID) bool { return !id.IsSeal() || id.Start != start })
 	slices.SortFunc(candidates, func(left, right manifest.SegmentID) int { return cmp.Compare(right.End, left.End) })
 	for _, id := range candidates {
 		seal, err := s.VerifySeal(ctx, id)
