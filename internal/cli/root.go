@@ -3,15 +3,12 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/buildinfo"
 )
@@ -34,11 +31,12 @@ func newRootCommand() *cobra.Command {
 		Use:   "veclog",
 		Short: "A distributed vector store with a replicated log and exact search",
 		Long: "A distributed vector store with a replicated log and exact search.\n\n" +
-			"A flag that is not given takes its value from the environment: VECLOG_DATA_DIR sets --data-dir.",
+			"A flag that is not given takes its value from the environment: VECLOG_DATA_DIR sets --data-dir.\n" +
+			"A flag that destroys data, or selects what is destroyed, comes only from the command line.",
 		Version:           buildinfo.GetVersion(),
 		SilenceUsage:      true,
 		SilenceErrors:     true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command) },
 	}
 	root.AddCommand(
 		newDevCommand(),
@@ -75,22 +73,4 @@ func newRootCommand() *cobra.Command {
 	)
 	requireSingleValues(root)
 	return root
-}
-
-func getVariableName(flagName string) string {
-	return "VECLOG_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
-}
-
-// applyEnvironment sets each flag that is absent from the command line from its VECLOG_* variable.
-func applyEnvironment(flags *pflag.FlagSet) error {
-	var failures []error
-	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := getVariableName(flag.Name)
-		if value := os.Getenv(variable); value != "" && !flag.Changed {
-			if err := flags.Set(flag.Name, value); err != nil {
-				failures = append(failures, fmt.Errorf("%s: %w", variable, err))
-			}
-		}
-	})
-	return errors.Join(failures...)
 }

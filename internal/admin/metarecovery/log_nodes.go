@@ -62,7 +62,7 @@ func (c *Cluster) askLogNodes(ctx context.Context, state *metastore.CatalogState
 }
 
 // planLogNodes sets plan.LostLogNodes. state may be nil.
-func (c *Cluster) planLogNodes(ctx context.Context, state *metastore.CatalogState, plan *Plan) error {
+func (c *Cluster) planLogNodes(ctx context.Context, current *survey, state *metastore.CatalogState, plan *Plan) error {
 	if plan.state = state; state == nil {
 		return nil
 	}
@@ -70,11 +70,15 @@ func (c *Cluster) planLogNodes(ctx context.Context, state *metastore.CatalogStat
 	if len(plan.LostLogNodes) == 0 {
 		return nil
 	}
-	// A rebuild has its own rule for the log nodes that it does not hear from.
-	if plan.Action != Rebuild {
-		if answers := c.askLogNodes(ctx, state, plan.LostLogNodes, nil); len(answers) > 0 {
-			return fmt.Errorf("log node %s answers, so it is not lost", slices.Min(slices.Collect(maps.Keys(answers))))
-		}
+	var runningNames []string
+	if plan.Action == Rebuild {
+		// Without a meta quorum, a log node shows that it runs with its disk by offering its copy of the metadata.
+		runningNames = slices.DeleteFunc(slices.Clone(plan.LostLogNodes), func(name string) bool { return !current.hasOfferedCopy(name) })
+	} else {
+		runningNames = slices.Collect(maps.Keys(c.askLogNodes(ctx, state, plan.LostLogNodes, nil)))
+	}
+	if len(runningNames) > 0 {
+		return fmt.Errorf("log node %s answers, so it is not lost", slices.Min(runningNames))
 	}
 	plan.Risks = append(plan.Risks, fmt.Sprintf("If a remaining log disk is an old copy or has lost its last write, the acknowledged writes that only %s holds are lost. "+
 		"Otherwise no write is lost.", strings.Join(plan.LostLogNodes, " or ")))
@@ -126,4 +130,16 @@ func describeLogNode(progress *peerpb.StartProgress) string {
 	default:
 		return progress.State
 	}
+}
+
+// hasOfferedCopy is false for a log node that runs on an empty disk.
+func (s *survey) hasOfferedCopy(logNodeName string) bool {
+	for _, description := range s.descriptions {
+		if slices.ContainsFunc(description.Offers, func(offer *metapb.MetadataOffer) bool {
+			return offer.LogNode == logNodeName && offer.Copy.GetRevision() > 0
+		}) {
+			return true
+		}
+	}
+	return false
 }

@@ -92,7 +92,7 @@ func (c *Cluster) PlanRecovery(ctx context.Context, namedNodes, zones []string) 
 			if err := cmp.Or(checkServedMetadata(current, served), err, checkNodesAreKnown(current, state, declaredNodes)); err != nil {
 				return nil, err
 			}
-			return plan, c.planLogNodes(ctx, state, plan)
+			return plan, c.planLogNodes(ctx, current, state, plan)
 		}
 		err = cmp.Or(err, checkNodesAreKnown(current, state, declaredNodes), checkDeclaration(current, state, declaredNodes))
 		if err == nil && state != nil && hasAllOffers(current, state, declaredNodes) || time.Now().After(deadline) {
@@ -102,7 +102,7 @@ func (c *Cluster) PlanRecovery(ctx context.Context, namedNodes, zones []string) 
 			if err != nil {
 				return nil, err
 			}
-			return plan, c.planLogNodes(ctx, state, plan)
+			return plan, c.planLogNodes(ctx, current, state, plan)
 		}
 		if err := wait.Sleep(ctx, pollInterval); err != nil {
 			return nil, err
