@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -81,6 +82,8 @@ type Runtime struct {
 	ready       atomic.Bool
 	cleanups    []func()
 	checks      healthChecks
+	// sideSocketFallbacks maps a node name to a *sidesocket.Fallback.
+	sideSocketFallbacks sync.Map
 	// heapBallast is never touched, so it takes no physical memory. It raises the garbage collector's
 	// target, which for a small heap would start dozens of cycles a second (journal/write-path-batching.md).
 	heapBallast []byte

@@ -61,7 +61,7 @@ func startServer(t *testing.T, usesSideSockets bool, search SearchFunc) (*testSe
 	pool := &Pool{}
 	if usesSideSockets {
 		pool.AddSideSockets = func(_ string, connection *grpc.ClientConn) grpc.ClientConnInterface {
-			return sidesocket.Client{ClientConnInterface: connection, MaxMessageSize: rpc.MaxMessageSize, Dial: func(ctx context.Context) (net.Conn, error) {
+			return sidesocket.Client{ClientConnInterface: connection, MaxMessageSize: rpc.MaxMessageSize, Fallback: new(sidesocket.Fallback), Dial: func(ctx context.Context) (net.Conn, error) {
 				service.sideSocketCount.Add(1)
 				return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
 			}}

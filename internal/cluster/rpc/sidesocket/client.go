@@ -11,7 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 )
 
 // statusTimeout is how long RecvMsg waits for the handler's status after the socket has ended.
@@ -23,6 +24,8 @@ type Client struct {
 	// Dial opens an authenticated socket to the same server.
 	Dial           func(context.Context) (net.Conn, error)
 	MaxMessageSize int
+	// Fallback is shared by all clients of the same server.
+	Fallback *Fallback
 }
 
 // NewStream implements grpc.ClientConnInterface.
@@ -30,30 +33,85 @@ func (c Client) NewStream(ctx context.Context, description *grpc.StreamDesc, met
 	if !description.ClientStreams {
 		return c.ClientConnInterface.NewStream(ctx, description, method, options...)
 	}
+	for {
+		current, openStream := c.Fallback.getPeriod(), c.openPlainStream
+		if current.usesSockets {
+			openStream = c.openSocketStream
+		}
+		stream, err := openStream(ctx, current, description, method, options)
+		if err == nil || current.lifetime.Err() == nil || ctx.Err() != nil {
+			return stream, err
+		}
+	}
+}
+
+var errTransportChanged = status.Error(codes.Unavailable, "the stream moves between its side socket and plain gRPC")
+
+// beginStream returns a context that also ends with current.
+func beginStream(ctx context.Context, current *period) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(current.lifetime, func() { cancel(errTransportChanged) })
+	context.AfterFunc(ctx, func() { stop() })
+	return ctx, cancel
+}
+
+func (c Client) openPlainStream(ctx context.Context, current *period, description *grpc.StreamDesc, method string, options []grpc.CallOption) (grpc.ClientStream, error) {
+	ctx, cancel := beginStream(ctx, current)
+	call, err := c.ClientConnInterface.NewStream(ctx, description, method, append(options, grpc.OnFinish(cancel))...)
+	if err != nil {
+		cancel(err)
+	}
+	return call, err
+}
+
+func (c Client) openSocketStream(ctx context.Context, current *period, _ *grpc.StreamDesc, method string, options []grpc.CallOption) (grpc.ClientStream, error) {
 	var t token
 	_, _ = rand.Read(t[:]) // Never fails.
-	ctx, cancel := context.WithCancelCause(ctx)
-	call, err := c.ClientConnInterface.NewStream(metadata.AppendToOutgoingContext(ctx, tokenHeader, string(t[:])), description, method, options...)
+	ctx, cancel := beginStream(ctx, current)
+	// The handler's messages take the socket. The call carries the polls of progress.go in both directions, and the status.
+	polls := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	call, err := c.ClientConnInterface.NewStream(metadata.AppendToOutgoingContext(ctx, tokenHeader, string(t[:])), polls, method, options...)
 	if err != nil {
 		cancel(err)
 		return nil, err
 	}
+	// The preface is outstanding from now on, so a socket that cannot be opened has stalled too.
+	counts, replies := new(progress), make(chan *nodepb.SideSocketProgress, 1)
+	counts.sentBytes.Store(prefaceSize)
+	go func() { cancel(receiveReplies(ctx, call, replies)) }()
 	go func() {
-		// The handler's messages take the socket, so this returns only the status.
-		cancel(call.RecvMsg(new(emptypb.Empty)))
+		if waitForStall(ctx, call, replies, counts) {
+			c.Fallback.endPeriod(current)
+		}
 	}()
-	connection, err := c.openSocket(ctx, t)
+	dialContext, cancelDial := context.WithTimeout(ctx, pairingTimeout)
+	defer cancelDial()
+	connection, err := c.openSocket(dialContext, t)
 	if err != nil {
+		// Only the polls tell a fault of the socket from one of the node.
+		<-dialContext.Done()
 		cancel(status.Errorf(codes.Unavailable, "open side socket: %v", err))
 		return nil, getStatus(ctx)
 	}
 	context.AfterFunc(ctx, func() { closeConnection(connection) })
-	return &clientStream{ClientStream: call, socket: newSocket(connection, c.MaxMessageSize), lifetime: ctx, cancel: cancel}, nil
+	return &clientStream{ClientStream: call, socket: newSocket(connection, c.MaxMessageSize, counts), lifetime: ctx, cancel: cancel}, nil
+}
+
+// receiveReplies returns the status of call.
+func receiveReplies(ctx context.Context, call grpc.ClientStream, replies chan<- *nodepb.SideSocketProgress) error {
+	for {
+		reply := new(nodepb.SideSocketProgress)
+		if err := call.RecvMsg(reply); err != nil {
+			return err
+		}
+		select {
+		case replies <- reply:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (c Client) openSocket(ctx context.Context, t token) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, pairingTimeout)
-	defer cancel()
 	connection, err := c.Dial(ctx)
 	if err != nil {
 		return nil, err

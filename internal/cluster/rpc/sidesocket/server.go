@@ -55,7 +55,7 @@ func (s *Server) ServerHandshake(connection net.Conn) (net.Conn, credentials.Aut
 	if firstByte != marker {
 		return s.TransportCredentials.ServerHandshake(unread)
 	}
-	var preface [1 + len(token{})]byte
+	var preface [prefaceSize]byte
 	if _, err := io.ReadFull(unread, preface[:]); err != nil {
 		return nil, nil, err
 	}
@@ -93,14 +93,20 @@ func (s *Server) InterceptStream(service any, call grpc.ServerStream, _ *grpc.St
 	if len(tokens[0]) != len(token{}) {
 		return status.Errorf(codes.InvalidArgument, "%s has %d bytes, expected %d", tokenHeader, len(tokens[0]), len(token{}))
 	}
+	counts := new(progress)
+	counts.isReceiving.Store(true)
+	stopAnswering := answerPolls(call, counts)
+	defer stopAnswering()
 	connection, err := s.waitForSocket(call.Context(), token([]byte(tokens[0])))
 	if err != nil {
 		return err
 	}
+	counts.isReceiving.Store(false)
+	counts.receivedBytes.Store(prefaceSize)
 	// gRPC ends the context when the handler returns, the client cancels the call, or the server stops. A deadline could be
 	// cleared by the end of the handshake, so this closes the socket instead.
 	context.AfterFunc(call.Context(), func() { connection.Close() })
-	return handle(service, &serverStream{call, newSocket(connection, s.maxMessageSize)})
+	return handle(service, &serverStream{call, newSocket(connection, s.maxMessageSize, counts)})
 }
 
 type serverStream struct {

@@ -3,7 +3,6 @@ package sidesocket
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"testing"
@@ -85,7 +84,7 @@ func newFixture(t *testing.T, isWrapped bool) *fixture {
 			socket = wrappedConnection{socket}
 		}
 		return socket, err
-	}, testMaxMessageSize}
+	}, testMaxMessageSize, new(Fallback)}
 	return f
 }
 
@@ -154,14 +153,6 @@ func TestCallAndSocketEndTogether(t *testing.T) {
 			require.Error(t, call.Send(&logpb.AppendRequest{}))
 		})
 	}
-}
-
-func TestCallFailsIfItsSocketCannotBeOpened(t *testing.T) {
-	client := newFixture(t, false).client
-	client.Dial = func(context.Context) (net.Conn, error) { return nil, errors.New("no route") }
-	_, err := logpb.NewLogClient(client).Append(t.Context())
-	require.Equal(t, codes.Unavailable, status.Code(err))
-	require.ErrorContains(t, err, "no route")
 }
 
 // A stale DNS record can send the socket to another server than the call.

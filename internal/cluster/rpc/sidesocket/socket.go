@@ -2,8 +2,8 @@
 //
 // gRPC passes each message through a writer and a reader goroutine, and copies it three times. For the log's streams,
 // that costs more than the messages' own work (journal/write-path-cpu.md). A side socket is written and read by the
-// callers of SendMsg and RecvMsg. The gRPC call stays open without messages, and still provides the check of the node's
-// identity, the keepalive, the cancellation and the final status.
+// callers of SendMsg and RecvMsg. The gRPC call stays open, and provides the check of the node's identity, the cancellation,
+// the final status, and the polls that detect a stalled socket. After a stall, a Fallback moves the streams to plain gRPC.
 //
 // The client sends a random token in the call's metadata, dials the same address, and writes a marker byte and that token.
 // Each message is then its size as four little-endian bytes, and its protobuf encoding.
@@ -35,7 +35,8 @@ import (
 const (
 	tokenHeader = "veclog-side-socket-bin"
 	// marker differs from the first byte of HTTP/2's connection preface.
-	marker = 0
+	marker      = 0
+	prefaceSize = 1 + uint64(len(token{}))
 	// pairingTimeout limits the client's dial, and how long the server holds a call or a socket without the other.
 	pairingTimeout = 3 * time.Second
 	// A bare TCP socket copies a large message straight from and to its own buffers, and only needs to read a header and a
@@ -50,6 +51,7 @@ type token [16]byte
 type socket struct {
 	connection     net.Conn
 	maxMessageSize int
+	progress       *progress
 	reader         *bufio.Reader
 	// writer is nil for a bare TCP socket.
 	writer                    *bufio.Writer
@@ -57,12 +59,13 @@ type socket struct {
 	sendHeader, receiveHeader [4]byte
 }
 
-func newSocket(connection net.Conn, maxMessageSize int) *socket {
-	s := &socket{connection: connection, maxMessageSize: maxMessageSize}
+func newSocket(connection net.Conn, maxMessageSize int, counts *progress) *socket {
+	s := &socket{connection: connection, maxMessageSize: maxMessageSize, progress: counts}
+	reader := countingReader{connection, counts}
 	if _, isBare := connection.(*net.TCPConn); isBare {
-		s.reader = bufio.NewReaderSize(connection, bareBufferSize)
+		s.reader = bufio.NewReaderSize(reader, bareBufferSize)
 	} else {
-		s.reader, s.writer = bufio.NewReaderSize(connection, wrappedBufferSize), bufio.NewWriterSize(connection, wrappedBufferSize)
+		s.reader, s.writer = bufio.NewReaderSize(reader, wrappedBufferSize), bufio.NewWriterSize(connection, wrappedBufferSize)
 	}
 	return s
 }
@@ -80,6 +83,7 @@ func (s *socket) sendMessage(message any) error {
 		s.parts = append(s.parts, buffer.ReadOnlyData())
 	}
 	defer clear(s.parts)
+	s.progress.sentBytes.Add(uint64(len(s.sendHeader) + buffers.Len()))
 	// WriteTo advances its receiver, which must not cost s.parts its capacity.
 	if parts := s.parts; s.writer == nil {
 		_, err = parts.WriteTo(s.connection)
