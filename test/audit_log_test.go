@@ -24,6 +24,8 @@ func TestEveryAdministrativeCallIsLoggedWithItsRequest(t *testing.T) {
 	_, err := c.Client.CreateCollection(ctx, client.Collection{Name: "photos", Dimension: 1, Metric: client.L2, ShardCount: 1, AttributeTypes: map[string]string{"licence": "string"}})
 	require.NoError(t, err)
 	require.NoError(t, c.Client.SetSnapshotSchedule(ctx, "photos", client.SnapshotSchedule{Interval: time.Hour, Retention: 2 * time.Hour}))
+	_, err = c.Client.CreateTextIndex(ctx, "photos", client.TextIndexOptions{Attributes: []string{"licence"}})
+	require.NoError(t, err)
 	require.Error(t, transfer.WriteRestoreObject(ctx, 1, "written-key", func(io.Writer) error { return nil }))
 	_, err = transfer.ReadSnapshotObject(ctx, &veclogv1.ReadSnapshotObjectRequest{Key: "read-key"})
 	require.Error(t, err)
@@ -38,7 +40,7 @@ func TestEveryAdministrativeCallIsLoggedWithItsRequest(t *testing.T) {
 	require.NoError(t, err)
 	for method, expected := range map[string]string{
 		"CreateCollection": "licence.*string", "SetSnapshotSchedule": "3600s.*7200s", "WriteRestoreObject": "written-key", "ReadSnapshotObject": "read-key",
-		"BeginRestore": "restored", "DropCollection": "PermissionDenied", "CommitRestoreShard": "PermissionDenied",
+		"CreateTextIndex": `attributes\.0\W+licence`, "BeginRestore": "restored", "DropCollection": "PermissionDenied", "CommitRestoreShard": "PermissionDenied",
 	} {
 		assert.Regexp(t, `administrative call.*`+method+`.*key_id\W+[0-9a-f]{12}.*`+expected, string(log), method)
 	}

@@ -222,3 +222,17 @@ func (c *secureCluster) testRelay(t *testing.T) {
 		require.NoError(t, connection.Close())
 	}
 }
+
+func TestInvalidKeyFileIsAProblem(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t)
+	path := filepath.Join(c.bundle.GetNodeDirectory(), "api-keys")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path+".new", append([]byte("read\n"), content...), 0o600))
+	require.NoError(t, os.Rename(path+".new", path))
+	waitForProblems(t, c.Cluster, `^warning .*gateway-0.* is invalid: .*api-keys:1: .*including revoked keys`)
+	require.NoError(t, os.WriteFile(path+".new", content, 0o600))
+	require.NoError(t, os.Rename(path+".new", path))
+	waitForProblems(t, c.Cluster)
+}

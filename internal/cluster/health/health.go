@@ -142,6 +142,7 @@ func Diagnose(observations Observations) (problems []Problem, verdicts map[strin
 	d.findUnreadyNodes()
 	d.addRequestImpacts()
 	d.addPanicImpacts()
+	d.addCredentialsImpacts()
 	d.addCoordinationImpacts()
 	d.addErasureImpacts()
 	d.addFenceImpacts()

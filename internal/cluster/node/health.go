@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -127,6 +128,9 @@ func (s *monitorService) GetHealth(ctx context.Context, _ *nodepb.GetHealthReque
 	observed := &nodepb.NodeHealth{
 		IsUnready: !r.ready.Load(), IsMetadataUnreachable: !metadata.Reachable, IsMetadataDiverged: metadata.ForeignCluster || metadata.RevisionRegressed,
 		HasRecentReadPanic: r.Panics.HasRecentPanic(),
+	}
+	if err := r.Security.GetReloadError(); err != nil {
+		observed.CredentialsError = strings.ToValidUTF8(err.Error(), "?")
 	}
 	for range reporters {
 		proto.Merge(observed, <-parts)

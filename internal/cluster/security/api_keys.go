@@ -40,7 +40,7 @@ const keyIDSize = 6
 var scopePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,63}\*?$`)
 
 func parseGrant(level string, hash keyHash, collections []string) (Grant, error) {
-	grant := Grant{hex.EncodeToString(hash[:keyIDSize]), Permission(slices.Index(permissionNames, level)), collections}
+	grant := Grant{KeyID: hex.EncodeToString(hash[:keyIDSize]), Permission: Permission(slices.Index(permissionNames, level)), Collections: collections, hash: hash}
 	if grant.Permission < Read {
 		return Grant{}, errors.New("the level is invalid, expected read, write or admin")
 	}
@@ -98,6 +98,7 @@ func (p Policy) Authorize(authorization string, required Permission) (Grant, err
 	case grant.Permission < required:
 		return Grant{KeyID: grant.KeyID}, status.Errorf(codes.PermissionDenied, "the API key has %s permission, and this call requires %s", grant.Permission, required)
 	default:
+		grant.credentials = p.credentials
 		return grant, nil
 	}
 }

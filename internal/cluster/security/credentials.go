@@ -29,6 +29,8 @@ type credentials struct {
 	node, gateway []tls.Certificate
 	expiry        time.Time
 	grants        map[keyHash]Grant
+	// reloadError is why a part of these credentials is that of an earlier read, or nil.
+	reloadError error
 }
 
 func readCredentials(directory string) (*credentials, error) {
@@ -49,8 +51,8 @@ func rereadCredentials(directory string, previous credentials) (*credentials, er
 	if keyErr != nil {
 		grants = previous.grants
 	}
-	c.grants = grants
-	return c, errors.Join(certificateErr, keyErr)
+	c.grants, c.reloadError = grants, errors.Join(certificateErr, keyErr)
+	return c, c.reloadError
 }
 
 // readCertificates returns credentials without grants.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // Grant is what an API key permits. Its zero value, which applies without API keys, covers every collection.
@@ -13,6 +14,20 @@ type Grant struct {
 	Permission Permission
 	// Collections limits the key to these collections and aliases, unless it is empty. A final * matches any rest of a name.
 	Collections []string
+
+	// These identify the key and the credentials that have it. credentials is nil without API keys.
+	hash        keyHash
+	credentials *atomic.Pointer[credentials]
+}
+
+// Refresh returns what the same key permits now. isValid is false once the key is revoked.
+func (g Grant) Refresh() (current Grant, isValid bool) {
+	if g.credentials == nil {
+		return g, true
+	}
+	current, isValid = g.credentials.Load().grants[g.hash]
+	current.credentials = g.credentials
+	return current, isValid
 }
 
 // IsScoped reports whether the key is limited to some collections.

@@ -91,6 +91,14 @@ func (p Policy) GetNodeFiles() (authorityPath, nodePath string) {
 // GetExpiry returns the time at which the first certificate expires. It requires IsEnabled.
 func (p Policy) GetExpiry() time.Time { return p.credentials.Load().expiry }
 
+// GetReloadError returns why the previous certificates or API keys are still in force, or nil.
+func (p Policy) GetReloadError() error {
+	if !p.IsEnabled() {
+		return nil
+	}
+	return p.credentials.Load().reloadError
+}
+
 // ReloadPeriodically applies changes of the credential files until ctx ends. It requires IsEnabled.
 // While a file is invalid, the previous certificates or API keys stay in force, whichever it holds.
 func (p Policy) ReloadPeriodically(ctx context.Context, logger *slog.Logger) {

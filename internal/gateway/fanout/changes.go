@@ -19,6 +19,8 @@ const (
 	maxChangeWait = 2 * time.Second
 )
 
+const outdatedCheckInterval = time.Second
+
 // ChangeFeed reads one page of a change feed, in two rounds. The first asks only for the heads of the shards. The second
 // divides the page's limit among the shards with a backlog, so no query node sends a row that the page cannot take.
 type ChangeFeed struct {
@@ -26,6 +28,8 @@ type ChangeFeed struct {
 	Route  *ReadRoute
 	// Cursor advances with ReadPage.
 	Cursor *changecursor.Cursor
+	// IsOutdated is nil, or is polled during a wait, which ends once it returns true.
+	IsOutdated func() bool
 	// heads has the highest known applied position of each shard of Cursor.
 	heads []uint64
 }
@@ -101,7 +105,7 @@ func (f *ChangeFeed) GetRemainingCount() (count uint64) {
 	return count
 }
 
-// waitForChanges asks every replica, so one that fails or lags does not delay the consumer. isEnded follows EndLongPolls.
+// waitForChanges asks every replica, so one that fails or lags does not delay the consumer. isEnded follows EndLongPolls or IsOutdated.
 func (f *ChangeFeed) waitForChanges(ctx context.Context, timeout time.Duration) (isEnded bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -130,14 +134,23 @@ func (f *ChangeFeed) waitForChanges(ctx context.Context, timeout time.Duration) 
 			}
 		})
 	}
-	select {
-	case coverage := <-results:
-		f.raiseHeads(coverage)
-	case <-ctx.Done():
-	case <-f.Reader.longPollsEnded:
-		return true
+	checks := time.NewTicker(outdatedCheckInterval)
+	defer checks.Stop()
+	for {
+		select {
+		case coverage := <-results:
+			f.raiseHeads(coverage)
+			return false
+		case <-ctx.Done():
+			return false
+		case <-f.Reader.longPollsEnded:
+			return true
+		case <-checks.C:
+			if f.IsOutdated != nil && f.IsOutdated() {
+				return true
+			}
+		}
 	}
-	return false
 }
 
 // allocateLimits returns the indexes of the shards that a page reads, in rotation order, and their limits by index.

@@ -2,6 +2,7 @@ package service
 
 import (
 	"fmt"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -15,7 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 )
 
-// maxLoggedEntryCount covers the attribute_types of every valid request.
+// maxLoggedEntryCount covers the maps and lists of every valid request.
 const maxLoggedEntryCount = 256
 
 // LogAdministrativeCall records who made a call, with its fields other than object data, and how it ended.
@@ -29,7 +30,10 @@ func (m *Method) LogAdministrativeCall(keyID string, request proto.Message, err 
 	}
 	request.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		switch name := string(field.Name()); {
-		case field.IsList() || field.Kind() == protoreflect.BytesKind:
+		case field.IsList():
+			for index := range min(value.List().Len(), maxLoggedEntryCount) {
+				addField(fmt.Sprint(name, ".", index), formatValue(field, value.List().Get(index)))
+			}
 		case field.IsMap():
 			entryCount := 0
 			value.Map().Range(func(key protoreflect.MapKey, element protoreflect.Value) bool {
@@ -37,10 +41,8 @@ func (m *Method) LogAdministrativeCall(keyID string, request proto.Message, err 
 				entryCount++
 				return entryCount < maxLoggedEntryCount
 			})
-		case field.Message() != nil:
-			addField(name, protojson.MarshalOptions{}.Format(value.Message().Interface()))
 		default:
-			addField(name, value.String())
+			addField(name, formatValue(field, value))
 		}
 		return true
 	})
@@ -49,6 +51,20 @@ func (m *Method) LogAdministrativeCall(keyID string, request proto.Message, err 
 		addField("settings.name", settings.GetSchema().GetName())
 	}
 	m.logger.Info("administrative call", fields...)
+}
+
+// formatValue takes the value of a singular field, or an element of a list. Of bytes, it shows an ID, and only the size of other data.
+func formatValue(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
+	switch {
+	case field.Message() != nil:
+		return protojson.MarshalOptions{}.Format(value.Message().Interface())
+	case field.Kind() != protoreflect.BytesKind:
+		return value.String()
+	case strings.HasSuffix(string(field.Name()), "_id"):
+		return fmt.Sprintf("%.64x", value.Bytes())
+	default:
+		return fmt.Sprint(len(value.Bytes()), " bytes")
+	}
 }
 
 // LogDenial records an administrative call whose key has a lower level. keyID is empty for a caller without a valid key,

@@ -14,6 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/changecursor"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
@@ -88,16 +89,47 @@ func validateChangesRequest(request *veclogv1.ChangesRequest, schema *metapb.Col
 	return nil
 }
 
-func (r *reader) readChanges(ctx context.Context, request *veclogv1.ChangesRequest) (*encode.Rows, error) {
-	feed, err := r.startFeed(ctx, request)
-	if err != nil {
-		return nil, err
+// isFeedCurrent repeats the checks of the call's start: the API key, and which collection the name means.
+func (r *reader) isFeedCurrent(ctx context.Context, request *veclogv1.ChangesRequest, feed *fanout.ChangeFeed) (bool, error) {
+	grant, isValid := security.GetGrant(ctx).Refresh()
+	if !isValid {
+		return false, apierror.New(codes.Unauthenticated, "the API key was revoked during the wait")
 	}
+	if err := CheckScope(security.AttachGrant(ctx, grant), request); err != nil {
+		return false, err
+	}
+	route, err := r.RouteRead(ctx, request)
+	return err == nil && route.Schema.Id == feed.Route.Schema.Id, err
+}
+
+// waitForFeed returns a feed that has read its heads. A wait can last a minute, so the page belongs to the time at which the wait ends.
+// It must hold no write that follows a revocation of the key, and must not call a collection caught up that an alias has left.
+func (r *reader) waitForFeed(ctx context.Context, request *veclogv1.ChangesRequest) (*fanout.ChangeFeed, error) {
 	wait := getRequestedWait(request)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		wait = min(wait, max(time.Until(deadline)-changeReadTime, time.Until(deadline)/2))
 	}
-	if err := feed.ReadHeads(ctx, request.Cursor == "", time.Now().Add(wait)); err != nil {
+	for waitEndTime := time.Now().Add(wait); ; {
+		feed, err := r.startFeed(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		feed.IsOutdated = func() bool {
+			isCurrent, _ := r.isFeedCurrent(ctx, request, feed) // The check after the wait returns the error.
+			return !isCurrent
+		}
+		if err := feed.ReadHeads(ctx, request.Cursor == "", waitEndTime); err != nil || wait == 0 {
+			return feed, err
+		}
+		if isCurrent, err := r.isFeedCurrent(ctx, request, feed); isCurrent || err != nil {
+			return feed, err
+		}
+	}
+}
+
+func (r *reader) readChanges(ctx context.Context, request *veclogv1.ChangesRequest) (*encode.Rows, error) {
+	feed, err := r.waitForFeed(ctx, request)
+	if err != nil {
 		return nil, err
 	}
 	// A page reserves memory only after its wait, and only for twice its backlog.

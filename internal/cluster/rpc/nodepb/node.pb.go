@@ -390,8 +390,10 @@ type NodeHealth struct {
 	SilentMetaEndpoints []string `protobuf:"bytes,41,rep,name=silent_meta_endpoints,json=silentMetaEndpoints,proto3" json:"silent_meta_endpoints,omitempty"`
 	// A read has panicked on this gateway or query node within the last hour.
 	HasRecentReadPanic bool `protobuf:"varint,50,opt,name=has_recent_read_panic,json=hasRecentReadPanic,proto3" json:"has_recent_read_panic,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Why the node cannot apply the files of its security directory.
+	CredentialsError string `protobuf:"bytes,51,opt,name=credentials_error,json=credentialsError,proto3" json:"credentials_error,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -548,6 +550,13 @@ func (x *NodeHealth) GetHasRecentReadPanic() bool {
 		return x.HasRecentReadPanic
 	}
 	return false
+}
+
+func (x *NodeHealth) GetCredentialsError() string {
+	if x != nil {
+		return x.CredentialsError
+	}
+	return ""
 }
 
 type ShardID struct {
@@ -973,7 +982,7 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x12GetMetricsResponse\x12\x1a\n" +
 	"\bfamilies\x18\x01 \x03(\fR\bfamilies\x124\n" +
 	"\x16anonymous_memory_bytes\x18\x02 \x01(\x04R\x14anonymousMemoryBytes\"\x12\n" +
-	"\x10GetHealthRequest\"\x8c\a\n" +
+	"\x10GetHealthRequest\"\xb9\a\n" +
 	"\n" +
 	"NodeHealth\x12\x1d\n" +
 	"\n" +
@@ -996,7 +1005,8 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x14corrupt_segment_keys\x18% \x03(\tR\x12corruptSegmentKeys\x12(\n" +
 	"\x10etcd_voter_count\x18( \x01(\rR\x0eetcdVoterCount\x122\n" +
 	"\x15silent_meta_endpoints\x18) \x03(\tR\x13silentMetaEndpoints\x121\n" +
-	"\x15has_recent_read_panic\x182 \x01(\bR\x12hasRecentReadPanic\"D\n" +
+	"\x15has_recent_read_panic\x182 \x01(\bR\x12hasRecentReadPanic\x12+\n" +
+	"\x11credentials_error\x183 \x01(\tR\x10credentialsError\"D\n" +
 	"\aShardID\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\"D\n" +

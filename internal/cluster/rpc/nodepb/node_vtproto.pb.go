@@ -170,6 +170,7 @@ func (m *NodeHealth) CloneVT() *NodeHealth {
 	r.ErasureDelayNs = m.ErasureDelayNs
 	r.EtcdVoterCount = m.EtcdVoterCount
 	r.HasRecentReadPanic = m.HasRecentReadPanic
+	r.CredentialsError = m.CredentialsError
 	if rhs := m.UnreachableNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -637,6 +638,9 @@ func (this *NodeHealth) EqualVT(that *NodeHealth) bool {
 		}
 	}
 	if this.HasRecentReadPanic != that.HasRecentReadPanic {
+		return false
+	}
+	if this.CredentialsError != that.CredentialsError {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1159,6 +1163,15 @@ func (m *NodeHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CredentialsError) > 0 {
+		i -= len(m.CredentialsError)
+		copy(dAtA[i:], m.CredentialsError)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CredentialsError)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.HasRecentReadPanic {
 		i--
@@ -1890,6 +1903,10 @@ func (m *NodeHealth) SizeVT() (n int) {
 	}
 	if m.HasRecentReadPanic {
 		n += 3
+	}
+	l = len(m.CredentialsError)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3099,6 +3116,38 @@ func (m *NodeHealth) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRecentReadPanic = bool(v != 0)
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CredentialsError", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CredentialsError = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5001,6 +5050,42 @@ func (m *NodeHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasRecentReadPanic = bool(v != 0)
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CredentialsError", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.CredentialsError = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
