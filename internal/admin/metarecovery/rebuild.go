@@ -65,7 +65,8 @@ func (c *Cluster) planRebuild(ctx context.Context, current *survey, plan *Plan) 
 	}
 	plan.CatalogRevision, plan.CollectionNames = draft.State.Revision, nil
 	plan.Risks = []string{
-		"A change of the catalog, such as a new alias or a drop, that reached none of the remaining meta and log nodes is lost.",
+		"A change of the catalog, such as a new alias or a drop, that reached neither the remaining meta and log nodes nor the object store is lost. " +
+			"Repeat any change of a setting, above all of a tombstone retention, that no flush has followed.",
 		"Every node restarts itself, so calls wait or fail for that long.",
 	}
 	if len(plan.LostEndpoints) > 0 {
@@ -74,7 +75,7 @@ func (c *Cluster) planRebuild(ctx context.Context, current *survey, plan *Plan) 
 	if len(silentLogNodes) > 0 {
 		plan.Risks = append(plan.Risks, fmt.Sprintf("The log nodes %s have offered no copy of the metadata.", strings.Join(silentLogNodes, ", ")))
 	}
-	if err := cmp.Or(c.recoverCollections(ctx, draft, storeCatalog, plan), c.reportUnknownCollections(ctx, draft.State, storeCatalog, plan)); err != nil {
+	if err := cmp.Or(c.recoverCollections(ctx, draft, storeCatalog, plan), c.reportUnknownCollections(ctx, draft, storeCatalog, plan)); err != nil {
 		return err
 	}
 	plan.installation, err = draft.BuildRequest()
@@ -140,9 +141,11 @@ func (p *Plan) chooseTarget(current *survey, state *metastore.CatalogState) erro
 	return nil
 }
 
-// recoverCollections gives each shard a manifest that reaches every position that a lost one may have had.
+// recoverCollections gives each shard a manifest that reaches every position that a lost one may have had, and each
+// collection its latest settings, aliases and snapshots.
 func (c *Cluster) recoverCollections(ctx context.Context, draft *metastore.RecoveryDraft, storeCatalog bucket.Catalog, plan *Plan) error {
 	state := draft.State
+	var keptIDs []uint64
 	for _, id := range slices.Sorted(maps.Keys(state.Collections)) {
 		collection := state.Collections[id]
 		if storeCatalog.Revision > state.Revision && !storeCatalog.Contains(id) && !state.SoftDeleted[id] {
@@ -153,12 +156,13 @@ func (c *Cluster) recoverCollections(ctx context.Context, draft *metastore.Recov
 		if err := c.recoverManifests(ctx, draft, collection); err != nil {
 			return fmt.Errorf("collection %q: %w", collection.Name, err)
 		}
-		if !state.SoftDeleted[id] {
+		if keptIDs = append(keptIDs, id); !state.SoftDeleted[id] {
 			plan.CollectionNames = append(plan.CollectionNames, collection.Name)
 		}
 	}
 	slices.Sort(plan.CollectionNames)
-	return nil
+	recoverWriteStates(draft, keptIDs, plan)
+	return cmp.Or(c.recoverSettings(ctx, draft, keptIDs, plan), c.recoverAliases(ctx, draft, plan), c.recoverSnapshots(ctx, draft, keptIDs, plan))
 }
 
 func (c *Cluster) recoverManifests(ctx context.Context, draft *metastore.RecoveryDraft, collection *metapb.Collection) error {
@@ -208,21 +212,45 @@ func recoverManifest(ctx context.Context, objects bucket.Shard, surviving manife
 	if recovered.Checkpoint < surviving.Checkpoint {
 		return recovered, fmt.Errorf("%w: its segments end at position %d, but position %d was committed", bucket.ErrCorrupt, recovered.Checkpoint, surviving.Checkpoint)
 	}
+	if recovered.Tombstones, err = recoverTombstones(ctx, objects, listing, surviving, recovered); err != nil {
+		return recovered, err
+	}
 	// The seals after the manifest copy may hold deletes, whose rows must still be erased.
 	statistics := &recovered.Statistics
 	statistics.OldestDeleteUnixMillis = cmp.Or(statistics.OldestDeleteUnixMillis, surviving.Statistics.OldestDeleteUnixMillis, time.Now().UnixMilli())
 	return recovered, objects.CheckSegmentsListed(ctx, recovered.Segments)
 }
 
+// recoverTombstones continues the manifest copy from which recovered has its segments. The seals after that copy lack no tombstone.
+func recoverTombstones(
+	ctx context.Context, objects bucket.Shard, listing manifest.Listing, surviving, recovered manifest.Manifest,
+) (manifest.Tombstones, error) {
+	base, err := objects.FindNewestManifestCopy(ctx, listing.CopyVersions, func(manifest.Manifest) bool { return true })
+	isContinued := len(base.Segments) <= len(recovered.Segments) && slices.Equal(base.Segments, recovered.Segments[:len(base.Segments)])
+	if err != nil || !isContinued || base.Version == 0 && len(listing.CopyVersions) > 0 {
+		return manifest.Tombstones{}, err
+	}
+	tombstones := base.Tombstones
+	tombstones.CompleteSpan += recovered.Checkpoint - base.Checkpoint
+	if surviving.Version > base.Version {
+		tombstones.Ages = surviving.Tombstones.Ages
+	}
+	return tombstones, nil
+}
+
 // reportUnknownCollections names the collections that were created after every surviving copy. Their placement is lost with the
 // metadata, and a new one would create their Raft groups a second time.
-func (c *Cluster) reportUnknownCollections(ctx context.Context, state *metastore.CatalogState, storeCatalog bucket.Catalog, plan *Plan) error {
+func (c *Cluster) reportUnknownCollections(ctx context.Context, draft *metastore.RecoveryDraft, storeCatalog bucket.Catalog, plan *Plan) error {
+	state := draft.State
 	ids, err := bucket.ListCollections(ctx, c.Objects)
 	if err != nil {
 		return err
 	}
 	for _, id := range ids {
-		if state.Collections[id] != nil || state.Dropped[id] || state.Restores[id] != nil {
+		if state.Restores[id] != nil && storeCatalog.Contains(id) {
+			// The restore was published since, and its expiry would delete the rows that were flushed afterwards.
+			draft.OmitCollectionKeys(id)
+		} else if state.Collections[id] != nil || state.Dropped[id] || state.Restores[id] != nil {
 			continue
 		}
 		schema, err := bucket.ReadSchema(ctx, c.Objects, id)

@@ -84,17 +84,21 @@ func (c *change) putAlias(aliasName, collectionName string, allowsSwitch bool) e
 	case c.readState.nameHolders[aliasName] != 0:
 		return errNameReserved
 	}
-	targetIDs := slices.Clone(previous.GetTargetIds())
-	for _, added := range []*metapb.Collection{c.readState.ResolveName(aliasName), target} {
+	if alias := c.readState.buildAlias(aliasName, collectionName); !alias.EqualVT(previous) {
+		c.putMessage(aliasPrefix+aliasName, alias)
+	}
+	return nil
+}
+
+// buildAlias returns the value of an alias after a switch to collectionName.
+func (s *CatalogState) buildAlias(aliasName, collectionName string) *metapb.Alias {
+	targetIDs := slices.Clone(s.Aliases[aliasName].GetTargetIds())
+	for _, added := range []*metapb.Collection{s.ResolveName(aliasName), s.CollectionsByName[collectionName]} {
 		if added != nil {
 			targetIDs = append(slices.DeleteFunc(targetIDs, func(id uint64) bool { return id == added.Id }), added.Id)
 		}
 	}
-	alias := &metapb.Alias{Collection: collectionName, TargetIds: targetIDs[max(0, len(targetIDs)-maxAliasTargetCount):]}
-	if !alias.EqualVT(previous) {
-		c.putMessage(aliasPrefix+aliasName, alias)
-	}
-	return nil
+	return &metapb.Alias{Collection: collectionName, TargetIds: targetIDs[max(0, len(targetIDs)-maxAliasTargetCount):]}
 }
 
 // DeleteAlias deletes an alias, if it exists.

@@ -21,7 +21,7 @@ const ClusterKey = clusterKey
 const recoveryRevisionGap = 1_000_000_000
 
 // collectionStatePrefixes are followed by a collection ID, and are outside the catalog.
-var collectionStatePrefixes = []string{manifestPrefix, fencePrefix, recordedPrefix, restoreSourcePrefix, importPrefix}
+var collectionStatePrefixes = []string{manifestPrefix, fencePrefix, recordedPrefix, restoreSourcePrefix, importPrefix, mirrorCheckpointPrefix}
 
 // FindCluster returns the cluster ID and the generation in entries, or zero values.
 func FindCluster(entries []*metapb.MetadataEntry) (clusterID string, generation int64) {
@@ -49,11 +49,13 @@ func CompareCopies(a, b *metapb.MetadataCopy) int {
 //  2. The recovered metadata continues from version 7, and its owner deletes the segments that version 8 replaces.
 //  3. A restore reads the highest copy, 9, whose segments are gone.
 type RecoveryDraft struct {
-	// State is the catalog of the latest copy, without OmitCollection's changes.
+	// State is the catalog of the latest copy, without the changes that the draft's methods make.
 	State *CatalogState
 
 	entries       map[string]*metapb.MetadataEntry
 	firstRevision int64
+	// changeCount is the number of values that applyChange has written.
+	changeCount int64
 }
 
 // ChooseGeneration returns the generation of a rebuild. storeRevision is the highest revision that the object store records.
@@ -75,11 +77,22 @@ func NewRecoveryDraft(metaDiskCopies, logNodeCopies []*metapb.MetadataCopy, gene
 	}
 	d := &RecoveryDraft{State: state, entries: map[string]*metapb.MetadataEntry{}, firstRevision: generation}
 	if len(metaDiskCopies) > 0 {
-		for _, entry := range slices.MaxFunc(metaDiskCopies, CompareCopies).Entries {
+		diskCopy := slices.MaxFunc(metaDiskCopies, CompareCopies)
+		diskState, err := DecodeCatalog(diskCopy)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range diskCopy.Entries {
 			// A call that is pending on this disk may have taken effect in a later catalog. Without its record, no attempt takes effect.
 			isCall := strings.HasPrefix(entry.Key, callPrefix)
 			if !isCall && !strings.HasPrefix(entry.Key, catalogPrefix) && !isStateOfUnknownCollection(state, entry.Key) {
 				d.entries[entry.Key] = entry
+			}
+		}
+		for id := range state.Collections {
+			// A later write state may have deleted the checkpoint, because the rows no longer match it.
+			if diskState.WriteStates[id].GetEpoch() != state.WriteStates[id].GetEpoch() {
+				delete(d.entries, formatCollectionKey(mirrorCheckpointPrefix, id))
 			}
 		}
 	}
@@ -178,8 +191,13 @@ func (d *RecoveryDraft) PutManifest(id shard.ID, recovered manifest.Manifest) er
 // OmitCollection removes a collection without a tombstone, so that no node deletes its data.
 func (d *RecoveryDraft) OmitCollection(collection *metapb.Collection) {
 	delete(d.entries, collectionPrefix+collection.Name)
-	for _, prefix := range slices.Concat(collectionStatePrefixes, []string{placementPrefix, indexPrefix, textIndexPrefix, importHistoryPrefix, schedulePrefix, recoveryFencePrefix}) {
-		prefix = formatCollectionKey(prefix, collection.Id)
+	d.OmitCollectionKeys(collection.Id)
+}
+
+// OmitCollectionKeys is OmitCollection for one of State.Restores, which has no name yet.
+func (d *RecoveryDraft) OmitCollectionKeys(collectionID uint64) {
+	for _, prefix := range slices.Concat(perCollectionPrefixes, []string{placementPrefix}) {
+		prefix = formatCollectionKey(prefix, collectionID)
 		maps.DeleteFunc(d.entries, func(key string, _ *metapb.MetadataEntry) bool { return strings.HasPrefix(key, prefix) })
 	}
 }

@@ -67,7 +67,7 @@ func isSnapshotDue(records []*metapb.CollectionSnapshot, schedule *metapb.Snapsh
 }
 
 func (m *Manager) createScheduledSnapshot(ctx context.Context, schema *metapb.Collection, schedule *metapb.SnapshotSchedule) error {
-	name := "scheduled-" + bucket.FormatSnapshotTime(time.Now())
+	name := bucket.ScheduledSnapshotPrefix + bucket.FormatSnapshotTime(time.Now())
 	requested := &metapb.CollectionSnapshot{Name: name, RequestId: name, Kind: metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED}
 	// A failed task is repeated at once, so it must not seal the collection each time.
 	if err := m.Metadata.GetState().CheckSnapshotLimit(schema.Name, requested); err != nil {

@@ -13,7 +13,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
-const snapshotsPrefix = "snapshots/"
+const (
+	// ScheduledSnapshotPrefix starts the name of each snapshot that a schedule creates.
+	ScheduledSnapshotPrefix = "scheduled-"
+	snapshotsPrefix         = "snapshots/"
+	// purgedSnapshotSuffix sorts after the suffix of the first document.
+	purgedSnapshotSuffix = ".purged.json"
+)
 
 // SnapshotKey names the document of a snapshot. It holds all that is needed to select one from a listing.
 type SnapshotKey struct {
@@ -21,23 +27,29 @@ type SnapshotKey struct {
 	Name             string `json:"name"`
 	CreateUnixMillis int64  `json:"create_unix_ms"`
 	ID               uint64 `json:"id,string"`
+	// IsPurged selects the second document of the snapshot, which lacks the rows that were deleted or replaced before it.
+	IsPurged bool `json:"-"`
 }
 
 // GetSnapshotKey returns the key of the document of record.
 func GetSnapshotKey(record *metapb.CollectionSnapshot) SnapshotKey {
-	return SnapshotKey{record.GetSchema().GetName(), record.Name, record.CreateUnixMs, record.Id}
+	return SnapshotKey{record.GetSchema().GetName(), record.Name, record.CreateUnixMs, record.Id, record.IsPurged}
 }
 
 // String returns the object key. No name contains a dot.
 func (k SnapshotKey) String() string {
-	return fmt.Sprintf("%s%s.%s.%013d.%s.json", snapshotsPrefix, k.CollectionName, k.Name, k.CreateUnixMillis, shard.FormatCollectionID(k.ID))
+	suffix := ".json"
+	if k.IsPurged {
+		suffix = purgedSnapshotSuffix
+	}
+	return fmt.Sprintf("%s%s.%s.%013d.%s%s", snapshotsPrefix, k.CollectionName, k.Name, k.CreateUnixMillis, shard.FormatCollectionID(k.ID), suffix)
 }
 
 // ListSnapshots returns the keys of the stored documents. Those with equal names are in the order of their creation.
 func ListSnapshots(ctx context.Context, store objectstore.Store) (keys []SnapshotKey, err error) {
 	listed, err := store.List(ctx, snapshotsPrefix)
 	for _, objectKey := range listed {
-		var key SnapshotKey
+		key := SnapshotKey{IsPurged: strings.HasSuffix(objectKey, purgedSnapshotSuffix)}
 		fields := strings.ReplaceAll(path.Base(objectKey), ".", " ")
 		if _, err := fmt.Sscanf(fields, "%s %s %d %x", &key.CollectionName, &key.Name, &key.CreateUnixMillis, &key.ID); err == nil && key.String() == objectKey {
 			keys = append(keys, key)
