@@ -69,13 +69,18 @@ func (n *flushNode) syncErasureClock(ctx context.Context) {
 	}
 }
 
-// getErasureDelay returns the time since the earliest erasure of the node's shards became due, or 0 unless that exceeds maxErasureDelay.
+// getErasureDelay returns the time since the earliest erasure of the node's shards and snapshots became due, or 0 unless that exceeds maxErasureDelay.
 func (n *flushNode) getErasureDelay() (delay time.Duration) {
 	for _, worker := range n.listWorkers() {
 		if time.Since(worker.startTime) <= minErasureTime {
 			continue
 		}
 		worker.inspectMachine(func(machine *shardowner.Machine) { delay = max(delay, machine.GetErasureDelay(n.clock.Now())) })
+	}
+	for _, purge := range n.snapshots.ListRunningPurges() {
+		if time.Since(purge.StartTime) > minErasureTime {
+			delay = max(delay, n.clock.Now().Sub(purge.DueTime))
+		}
 	}
 	if delay <= maxErasureDelay {
 		return 0

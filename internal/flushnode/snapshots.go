@@ -26,6 +26,7 @@ func (n *flushNode) createSnapshotManager() {
 		NodeName: n.runtime.Name, Store: n.environment.Store, Metadata: metastore.SnapshotStore{Catalog: n.runtime.Catalog},
 		SealCollection: n.sealCollection, FenceWrites: n.fenceWrites, CheckNeverWritten: n.checkNeverWritten,
 		RequestCleanup: n.requestCleanup, ReportFailure: n.reportFailure,
+		PurgeDelay: n.config.PurgeDelay, JobMemoryLimit: n.compactionConfig.MemoryLimit, ReadErasureClock: n.clock.Now,
 	})
 	n.environment.Pins = n.snapshots
 }

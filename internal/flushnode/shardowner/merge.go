@@ -57,7 +57,7 @@ func (o *merge) execute(ctx context.Context, environment *Environment, objects b
 		if err != nil {
 			return fmt.Errorf("read the tombstone retention: %w", err)
 		}
-		job.Retained = selectRetainedTombstones(o.ages, retention)
+		job.Retained = compaction.SelectRetainedTombstones(o.ages, retention)
 	}
 	selection, err := job.SelectRows(ctx, store)
 	if err != nil {

@@ -79,14 +79,7 @@ func (m *Machine) getRetainedTombstones() compaction.RetainedTombstones {
 	if m.config.Retention == nil {
 		return compaction.RetainedTombstones{}
 	}
-	return selectRetainedTombstones(m.listPositionAges(), m.config.Retention.GetRetention())
-}
-
-func selectRetainedTombstones(ages []manifest.PositionAge, retention time.Duration) compaction.RetainedTombstones {
-	if retention == 0 {
-		return compaction.RetainedTombstones{}
-	}
-	return compaction.RetainedTombstones{HasRetention: true, ExpiredPosition: manifest.FindExpiredPosition(ages, retention)}
+	return compaction.SelectRetainedTombstones(m.listPositionAges(), m.config.Retention.GetRetention())
 }
 
 // planRetention maintains the marks, and schedules a purge for the tombstones that have expired since the last one started.

@@ -2,22 +2,34 @@ package snapshots
 
 import (
 	"context"
+	"path"
+	"strconv"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
-// DeleteUnusedDocuments deletes the documents of deleted snapshots. A snapshot is begun before its document is written,
-// so a catalog that is read after the listing knows every listed one that is in use.
+// isUnused reports whether the snapshot of a document is deleted, or has replaced that document by its purged one.
+func isUnused(key bucket.SnapshotKey, records map[uint64]*metapb.CollectionSnapshot) bool {
+	return records[key.ID] == nil || records[key.ID].IsPurged && !key.IsPurged
+}
+
+// DeleteUnusedDocuments deletes the documents that are unused, and the segments that only a deleted snapshot had. A snapshot is begun
+// before its objects are written, so a catalog that is read after the listings knows every listed one that is in use.
 func (m *Manager) DeleteUnusedDocuments(ctx context.Context) error {
 	if err := m.evictDeleted(ctx, m.Metadata.GetState().CollectionSnapshots); err != nil {
 		return err
 	}
 	keys, err := bucket.ListSnapshots(ctx, m.Store)
-	if err != nil || len(keys) == 0 {
+	if err != nil {
+		return err
+	}
+	prefixes, err := m.Store.List(ctx, manifest.SnapshotSegmentsPrefix)
+	if err != nil || len(keys)+len(prefixes) == 0 {
 		return err
 	}
 	catalog, err := m.Metadata.Sync(ctx)
@@ -25,8 +37,16 @@ func (m *Manager) DeleteUnusedDocuments(ctx context.Context) error {
 		return err
 	}
 	for _, key := range keys {
-		if catalog.CollectionSnapshots[key.ID] == nil {
+		if isUnused(key, catalog.CollectionSnapshots) {
 			if err := m.Store.Delete(ctx, key.String()); err != nil {
+				return err
+			}
+		}
+	}
+	for _, prefix := range prefixes {
+		id, _ := strconv.ParseUint(path.Base(prefix), 16, 64)
+		if prefix == manifest.GetSnapshotSegmentsPrefix(id) && catalog.CollectionSnapshots[id] == nil {
+			if err := m.Store.DeleteAll(ctx, prefix); err != nil {
 				return err
 			}
 		}

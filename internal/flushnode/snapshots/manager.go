@@ -10,7 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -37,18 +40,28 @@ type Config struct {
 	// RequestCleanup asks for the deletion of the objects of a collection that are no longer needed.
 	RequestCleanup func(collectionID uint64)
 	ReportFailure  func(ctx context.Context, operation, subject string, err error)
+	// These have the meaning that they have for the purge of a shard.
+	PurgeDelay       time.Duration
+	JobMemoryLimit   int64
+	ReadErasureClock func() time.Time
 }
 
 // Manager is safe for concurrent use.
 type Manager struct {
 	Config
 	*Pins
-	expirer *metastore.Expirer
+	expirer      *metastore.Expirer
+	purgePermits *semaphore.Weighted
+	// runningPurges is a set of *RunningPurge.
+	runningPurges sync.Map
 }
 
 // NewManager performs no I/O.
 func NewManager(config Config) *Manager {
-	return &Manager{config, NewPins(config.Metadata, config.Store), metastore.NewExpirer(config.Metadata)}
+	return &Manager{
+		Config: config, Pins: NewPins(config.Metadata, config.Store), expirer: metastore.NewExpirer(config.Metadata),
+		purgePermits: semaphore.NewWeighted(purgeConcurrency),
+	}
 }
 
 // taskKey identifies a task. A running task is canceled when the catalog no longer calls for its key.
@@ -71,7 +84,7 @@ func (m *Manager) Run(ctx context.Context) {
 	for previous := m.Metadata.GetState(); ctx.Err() == nil; {
 		current := m.Metadata.GetState()
 		for id, record := range previous.CollectionSnapshots {
-			if current.CollectionSnapshots[id] == nil {
+			if next := current.CollectionSnapshots[id]; next == nil || next.IsPurged != record.IsPurged {
 				m.RequestCleanup(record.GetSchema().Id)
 			}
 		}
@@ -108,7 +121,7 @@ func (m *Manager) runTask(ctx context.Context, key taskKey, run task) {
 	}
 }
 
-// planTasks divides restores among the usable flush nodes, and gives all other work but expiry to the first.
+// planTasks divides restores and purges among the usable flush nodes, and gives all other work but expiry to the first.
 // Two nodes that disagree about that only repeat each other's work.
 func (m *Manager) planTasks(catalog *metastore.CatalogState, now time.Time) map[taskKey]task {
 	nodes := catalog.ListUsableFlushNodes()
@@ -127,7 +140,14 @@ func (m *Manager) planTasks(catalog *metastore.CatalogState, now time.Time) map[
 			tasks[taskKey{"expire_fence", fmt.Sprintf("%016x", fence.Id)}] = func(ctx context.Context) error { return m.expireFence(ctx, id, fence) }
 		}
 	}
-	if m.expirer.HasWork(catalog) && rank >= 0 && catalog.SelectExpiryNode(nodes) == m.NodeName {
+	for id, record := range catalog.CollectionSnapshots {
+		if rank >= 0 && id%uint64(len(nodes)) == uint64(rank) && catalog.MayPurgeSnapshot(record) {
+			tasks[taskKey{purgeOperation, fmt.Sprintf("%016x", id)}] = func(ctx context.Context) error { return m.purgeSnapshotWhenDue(ctx, record) }
+		}
+	}
+	// A release of feature version 4 leaves the expiry to the first node, and one of version 5 leaves it to SelectExpiryNode.
+	isFormerExpiryNode := rank == 0 && catalog.FeatureVersion < feature.Version5
+	if m.expirer.HasWork(catalog) && rank >= 0 && (isFormerExpiryNode || catalog.SelectExpiryNode(nodes) == m.NodeName) {
 		tasks[taskKey{"expire_snapshots", ""}] = m.expirer.DeleteExpired
 	}
 	if rank != 0 {

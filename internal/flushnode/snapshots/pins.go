@@ -29,13 +29,13 @@ type Pins struct {
 	store    objectstore.Store
 	// cacheLock guards segmentIDs. It is held during a read, so that all shards share one.
 	cacheLock *semaphore.Weighted
-	// segmentIDs holds the segments of each shard, by snapshot ID. A snapshot never changes.
-	segmentIDs map[uint64][][]manifest.SegmentID
+	// segmentIDs holds the segments of each shard, by document. A document never changes.
+	segmentIDs map[bucket.SnapshotKey][][]manifest.SegmentID
 }
 
 // NewPins performs no I/O.
 func NewPins(metadata Metadata, store objectstore.Store) *Pins {
-	return &Pins{metadata: metadata, store: store, cacheLock: semaphore.NewWeighted(1), segmentIDs: map[uint64][][]manifest.SegmentID{}}
+	return &Pins{metadata: metadata, store: store, cacheLock: semaphore.NewWeighted(1), segmentIDs: map[bucket.SnapshotKey][][]manifest.SegmentID{}}
 }
 
 // CreateSnapshot pins the committed manifests of a collection, until requested.ExpireUnixMs. If a complete snapshot has the
@@ -93,10 +93,11 @@ func (p *Pins) loadSegmentIDs(ctx context.Context, record *metapb.CollectionSnap
 		return nil, err
 	}
 	defer p.cacheLock.Release(1)
-	if cached := p.segmentIDs[record.Id]; cached != nil {
+	key := bucket.GetSnapshotKey(record)
+	if cached := p.segmentIDs[key]; cached != nil {
 		return cached, nil
 	}
-	snapshot, err := bucket.ReadSnapshot(ctx, p.store, bucket.GetSnapshotKey(record))
+	snapshot, err := bucket.ReadSnapshot(ctx, p.store, key)
 	if err != nil {
 		return nil, err
 	}
@@ -107,16 +108,16 @@ func (p *Pins) loadSegmentIDs(ctx context.Context, record *metapb.CollectionSnap
 			segmentIDs[index][segmentIndex] = entry.SegmentID
 		}
 	}
-	p.segmentIDs[record.Id] = segmentIDs
+	p.segmentIDs[key] = segmentIDs
 	return segmentIDs, nil
 }
 
-// evictDeleted frees the memory of the snapshots that are not in records.
+// evictDeleted frees the memory of the documents that records no longer use.
 func (p *Pins) evictDeleted(ctx context.Context, records map[uint64]*metapb.CollectionSnapshot) error {
 	if err := p.cacheLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer p.cacheLock.Release(1)
-	maps.DeleteFunc(p.segmentIDs, func(id uint64, _ [][]manifest.SegmentID) bool { return records[id] == nil })
+	maps.DeleteFunc(p.segmentIDs, func(key bucket.SnapshotKey, _ [][]manifest.SegmentID) bool { return isUnused(key, records) })
 	return nil
 }

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"fmt"
+	"math"
 	"path"
 	"strconv"
 	"strings"
@@ -11,6 +12,18 @@ import (
 
 // CollectionsPrefix starts the key of every object that belongs to a collection.
 const CollectionsPrefix = "collections/"
+
+// SnapshotEpoch is the Epoch of a segment that the purge of a snapshot has written, and whose Sequence is that snapshot's ID.
+// No shard owner sees such a segment, because its key starts with SnapshotSegmentsPrefix. It needs feature version 6.
+const SnapshotEpoch = math.MaxUint64
+
+// SnapshotSegmentsPrefix starts the key of every segment with SnapshotEpoch.
+const SnapshotSegmentsPrefix = "snapshot-segments/"
+
+// GetSnapshotSegmentsPrefix returns the prefix of the keys of the segments that only one snapshot has.
+func GetSnapshotSegmentsPrefix(snapshotID uint64) string {
+	return SnapshotSegmentsPrefix + shard.FormatCollectionID(snapshotID) + "/"
+}
 
 // GetCollectionPrefix returns the prefix of all object keys of a collection.
 func GetCollectionPrefix(collectionID uint64) string {
@@ -32,6 +45,9 @@ func (id SegmentID) GetName() string {
 
 // GetObjectKey returns the key of the segment in the object store.
 func (id SegmentID) GetObjectKey(shardID shard.ID) string {
+	if id.Epoch == SnapshotEpoch {
+		return fmt.Sprintf("%s%04d/%s", GetSnapshotSegmentsPrefix(id.Sequence), shardID.Index, id.GetName())
+	}
 	return GetShardPrefix(shardID) + id.GetName()
 }
 

@@ -5,6 +5,7 @@ package compaction
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -36,6 +37,14 @@ type RetainedTombstones struct {
 	HasRetention bool
 	// ExpiredPosition is the last position that the retention no longer covers.
 	ExpiredPosition uint64
+}
+
+// SelectRetainedTombstones returns the tombstones that retention, which is zero for none, covers according to ages.
+func SelectRetainedTombstones(ages []manifest.PositionAge, retention time.Duration) RetainedTombstones {
+	if retention == 0 {
+		return RetainedTombstones{}
+	}
+	return RetainedTombstones{HasRetention: true, ExpiredPosition: manifest.FindExpiredPosition(ages, retention)}
 }
 
 // keepsEntry reports whether entry is a row or a retained tombstone.
@@ -103,6 +112,20 @@ func (j Job) markKeysOfOtherSegments(ctx context.Context, store Store, table *ke
 
 // RowCount returns the number of selected rows.
 func (s Selection) RowCount() int64 { return int64(s.rows.Count()) }
+
+// SplitByInput returns the part of s in each of its inputs.
+func (s Selection) SplitByInput() (parts []Selection) {
+	var start uint
+	for index, entry := range s.inputs {
+		end := start + uint(entry.RowCount)
+		part := Selection{inputs: s.inputs[index : index+1], rows: bitset.New(uint(entry.RowCount))}
+		for row, found := s.rows.NextSet(start); found && row < end; row, found = s.rows.NextSet(row + 1) {
+			part.rows.Set(row - start)
+		}
+		parts, start = append(parts, part), end
+	}
+	return parts
+}
 
 // VisitRows streams the selected rows in position order. A row is valid only during its call.
 func (s Selection) VisitRows(ctx context.Context, store Store, visit func(position uint64, row record.Row) error) error {
