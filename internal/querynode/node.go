@@ -60,6 +60,9 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	defer logClient.Close()
 
 	cache := diskcache.New(filepath.Join(runtime.DataDirectory, "cache"), objects, runtime.Faults, memory.segmentLimit)
+	if err := cache.SelectTermsDirectory(runtime.Catalog.GetState().FeatureVersion); err != nil {
+		runtime.Logger.Warn("could not delete the term files of an earlier process", "error", err)
+	}
 	cache.MapsLocalObjects.Store(config.MapLocalObjects && config.isDirectoryStore())
 	n := newQueryNode(runtime.Name, config, runtime.Metrics, &dependencies{
 		readClocks: clock.Now,

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
@@ -33,10 +34,11 @@ type Cache struct {
 	// store is not on its own file system.
 	MapsLocalObjects atomic.Bool
 
-	directory string
-	objects   objectstore.Store
-	faults    *faults.Injector
-	loadSlots *semaphore.Weighted
+	directory      string
+	termsDirectory string
+	objects        objectstore.Store
+	faults         *faults.Injector
+	loadSlots      *semaphore.Weighted
 
 	mappingCount    atomic.Int64
 	maxMappingCount int64
@@ -53,6 +55,7 @@ type Cache struct {
 func New(directory string, objects objectstore.Store, injector *faults.Injector, maxMemoryBytes int64) *Cache {
 	return &Cache{
 		directory:       filepath.Clean(directory),
+		termsDirectory:  filepath.Join(directory, termsDirectoryName),
 		objects:         objects,
 		faults:          injector,
 		loadSlots:       semaphore.NewWeighted(maxConcurrentLoads),
@@ -84,21 +87,37 @@ func (c *Cache) RetainSegments(shardID shard.ID, m manifest.Manifest) error {
 	return removeOtherEntries(c.getShardDirectory(shardID), names)
 }
 
-func (c *Cache) getTermsDirectory() string { return filepath.Join(c.directory, "terms") }
+const termsDirectoryName = "terms"
+
+// SelectTermsDirectory must precede every other call. While the node may be rolled back to a release without term files, it keeps them
+// among the segments, where that release deletes what it does not know. They would otherwise keep the values of deleted rows.
+// It moves the files of an earlier process.
+func (c *Cache) SelectTermsDirectory(version feature.Version) error {
+	selected, other := filepath.Join(c.directory, termsDirectoryName), filepath.Join(c.getSegmentsDirectory(), termsDirectoryName)
+	if version < feature.Version5 {
+		selected, other = other, selected
+	}
+	c.termsDirectory = selected
+	// Term files can be built again, so those that cannot be moved are deleted.
+	if os.MkdirAll(c.getSegmentsDirectory(), 0o700) == nil && os.Rename(other, selected) == nil {
+		return nil
+	}
+	return os.RemoveAll(other)
+}
 
 // GetTermDirectory returns the directory that the collection's term index owns. It may not exist.
 func (c *Cache) GetTermDirectory(collectionID uint64) string {
-	return filepath.Join(c.getTermsDirectory(), shard.FormatCollectionID(collectionID))
+	return filepath.Join(c.termsDirectory, shard.FormatCollectionID(collectionID))
 }
 
 // RetainShards deletes the files of all shards other than shardIDs, and the term directories of all other collections.
 // Existing mappings stay valid.
 func (c *Cache) RetainShards(shardIDs []shard.ID) error {
-	names := make(map[string]bool, len(shardIDs))
+	names := map[string]bool{termsDirectoryName: true}
 	for _, shardID := range shardIDs {
 		names[getShardDirectoryName(shardID)], names[shard.FormatCollectionID(shardID.Collection)] = true, true
 	}
-	return errors.Join(removeOtherEntries(c.getSegmentsDirectory(), names), removeOtherEntries(c.getTermsDirectory(), names))
+	return errors.Join(removeOtherEntries(c.getSegmentsDirectory(), names), removeOtherEntries(c.termsDirectory, names))
 }
 
 func removeOtherEntries(directory string, retainedNames map[string]bool) error {
