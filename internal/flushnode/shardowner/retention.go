@@ -20,12 +20,15 @@ import (
 // continues from the age in the manifest. The time between that commit and the takeover is lost, which lengthens the retention.
 
 const (
-	// Marks are 1/marksPerRetention of the retention apart, so a tombstone expires late by at most that.
-	marksPerRetention = 8
-	// maxMarkCount is reached only after repeated increases of the retention.
-	maxMarkCount = 2 * marksPerRetention
-	// These bound the interval at which an idle shard commits its ages.
-	minAgeCommitInterval, maxAgeCommitInterval = time.Minute, time.Hour
+	// The age of a position is too low by at most 1/markPrecision of itself, whatever the retention is or becomes. That takes about
+	// 15 marks for each factor of e between the seal interval and the retention.
+	markPrecision = 10
+	// An idle shard commits its ages ageCommitsPerRetention times in a retention, within the bounds of the interval. A change of owner
+	// loses at most one interval, so a tombstone expires late by at most an eighth of its retention even after three.
+	ageCommitsPerRetention                     = 128
+	minAgeCommitInterval, maxAgeCommitInterval = time.Second, time.Hour
+	// A new owner commits its ages after firstAgeCommitDelay and then at doubling intervals, so that frequent changes do not stop them.
+	firstAgeCommitDelay = time.Minute
 )
 
 // RetentionSource provides the tombstone retention of a shard's collection, which is zero for none.
@@ -48,8 +51,8 @@ type retentionState struct {
 	// marks ascend. Only the first may have expired.
 	marks []positionMark
 	// purgedPosition goes into the next commit.
-	purgedPosition uint64
-	commitTime     time.Duration
+	purgedPosition        uint64
+	startTime, commitTime time.Duration
 }
 
 func (m *Machine) resumeRetention() {
@@ -60,6 +63,10 @@ func (m *Machine) resumeRetention() {
 	r.purgedPosition, r.commitTime = m.manifest.Tombstones.PurgedPosition, m.config.Retention.ReadMonotonicClock()
 	for _, entry := range m.manifest.Tombstones.Ages {
 		r.marks = append(r.marks, positionMark{entry.Position, r.commitTime - entry.Age})
+	}
+	if r.startTime = r.commitTime; len(r.marks) == 0 && m.manifest.Version == 1 && m.manifest.Checkpoint > 0 {
+		// The first manifest of a copied shard has no ages, but its segments may have tombstones whose retention has since been removed.
+		r.marks = []positionMark{{m.manifest.Checkpoint, r.startTime}}
 	}
 }
 
@@ -82,6 +89,29 @@ func (m *Machine) getRetainedTombstones() compaction.RetainedTombstones {
 	return compaction.SelectRetainedTombstones(m.listPositionAges(), m.config.Retention.GetRetention())
 }
 
+// addMark does nothing unless next has a new position. It then removes each mark whose positions can take the time of the following one.
+func (r *retentionState) addMark(next positionMark) {
+	if next.position == 0 || len(r.marks) > 0 && r.marks[len(r.marks)-1].position >= next.position {
+		return
+	}
+	marks := append(r.marks, next)
+	r.marks = marks[:1]
+	for index := 1; index < len(marks)-1; index++ {
+		previous, following := r.marks[len(r.marks)-1], marks[index+1]
+		if following.time-previous.time > (next.time-following.time)/markPrecision {
+			r.marks = append(r.marks, marks[index])
+		}
+	}
+	if len(marks) > 1 {
+		r.marks = append(r.marks, next)
+	}
+}
+
+func (r *retentionState) getCommitInterval(retention time.Duration) time.Duration {
+	interval := min(max(retention/ageCommitsPerRetention, minAgeCommitInterval), maxAgeCommitInterval)
+	return min(interval, max(r.commitTime-r.startTime, firstAgeCommitDelay))
+}
+
 // planRetention maintains the marks, and schedules a purge for the tombstones that have expired since the last one started.
 func (m *Machine) planRetention(now time.Time) {
 	if m.config.Retention == nil {
@@ -98,14 +128,11 @@ func (m *Machine) planRetention(now time.Time) {
 	}
 	clockTime := m.config.Retention.ReadMonotonicClock()
 	hasElapsed := func(start, duration time.Duration) bool { return m.isDue(now, now.Add(duration-(clockTime-start))) }
-	last := len(r.marks) - 1
-	if last < 0 && m.manifest.Checkpoint > 0 || last >= 0 && r.marks[last].position < m.manifest.Checkpoint && hasElapsed(r.marks[last].time, retention/marksPerRetention) {
-		r.marks = append(r.marks[max(len(r.marks)+1-maxMarkCount, 0):], positionMark{m.manifest.Checkpoint, clockTime})
-	}
+	r.addMark(positionMark{m.manifest.Checkpoint, clockTime})
 	expiredCount := slices.IndexFunc(r.marks, func(mark positionMark) bool { return !hasElapsed(mark.time, retention) })
 	if expiredCount < 0 {
 		expiredCount = len(r.marks)
-	} else if hasElapsed(r.commitTime, min(max(retention/marksPerRetention, minAgeCommitInterval), maxAgeCommitInterval)) {
+	} else if hasElapsed(r.commitTime, r.getCommitInterval(retention)) {
 		m.commitRequested = true
 	}
 	var expiredPosition uint64

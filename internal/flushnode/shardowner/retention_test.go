@@ -2,6 +2,7 @@ package shardowner
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 )
 
@@ -16,7 +18,7 @@ const (
 	testRetention  = 7 * 24 * time.Hour
 	testPurgeDelay = 24 * time.Hour
 	// maxDropDelay is the time from the end of the retention to the drop of a tombstone.
-	maxDropDelay = testRetention/marksPerRetention + testPurgeDelay + time.Minute
+	maxDropDelay = testRetention/8 + testPurgeDelay + time.Minute
 )
 
 // retentionFixture implements RetentionSource. Its monotonic clock ignores the jumps of the erasure clock.
@@ -144,4 +146,55 @@ func TestManifestOfFeatureVersion4ReportsItsCheckpointAsDropped(t *testing.T) {
 	f.advanceClock(m, time.Minute)
 	f.requireCheckpoint(3)
 	require.EqualValues(t, 2, f.committed.GetDroppedTombstonePosition())
+}
+
+func TestLoweredRetentionCountsFromTheDelete(t *testing.T) {
+	f := newRetentionFixture(t)
+	f.config.Compaction.PurgeDelay, f.cachedRetention, f.currentRetention = time.Minute, 365*24*time.Hour, 365*24*time.Hour
+	m := f.fenceShard()
+	f.writeKeys("live")
+	f.advanceClock(m, time.Hour)
+	f.writeKeys("-absent")
+	const loweredRetention = 48 * time.Hour
+	// Later seals make the owner remove marks.
+	for range 47 * 6 {
+		f.advanceClock(m, 10*time.Minute)
+		f.writeKeys("live")
+	}
+	require.Less(t, len(f.committed.Tombstones.Ages), 80)
+	f.cachedRetention, f.currentRetention = loweredRetention, loweredRetention
+	f.advanceClock(m, 55*time.Minute)
+	f.requireStoredKeys("-absent", "live")
+	f.advanceClock(m, loweredRetention/8)
+	f.requireStoredKeys("live")
+}
+
+func TestChangesOfOwnerLengthenTheRetentionByAtMostAnEighth(t *testing.T) {
+	for _, retention := range []time.Duration{56 * time.Second, time.Hour, testRetention} {
+		t.Run(fmt.Sprint(retention), func(t *testing.T) {
+			f := newRetentionFixture(t)
+			f.config.Compaction.PurgeDelay, f.cachedRetention, f.currentRetention = time.Second, retention, retention
+			f.config.SealInterval = time.Second
+			f.writeKeys("live", "-absent")
+			for range 3 {
+				f.advanceClock(f.fenceShard(), retention*3/10)
+			}
+			f.requireStoredKeys("-absent", "live")
+			f.advanceClock(f.fenceShard(), retention/10+retention/8+2*time.Second)
+			f.requireStoredKeys("live")
+		})
+	}
+}
+
+func TestCopiedShardDropsItsTombstonesOnceTheRetentionIsRemoved(t *testing.T) {
+	f := newRetentionFixture(t)
+	f.config.Garbage = GarbageConfig{}
+	f.writeKeys("live", "-absent")
+	f.advanceClock(f.fenceShard(), 2*testPurgeDelay)
+	require.Zero(t, f.committed.Statistics.OldestDeleteUnixMillis)
+	// This is the manifest that a restore commits.
+	f.committed.Version, f.committed.Tombstones = 1, manifest.Tombstones{}
+	f.cachedRetention, f.currentRetention = 0, 0
+	f.advanceClock(f.fenceShard(), testPurgeDelay+time.Minute)
+	f.requireStoredKeys("live")
 }
