@@ -62,7 +62,8 @@ func prepareTargets(ctx context.Context, config Config, sources []*sourceCollect
 
 func checkTargetCluster(ctx context.Context, config Config, status *veclogv1.GetStatusResponse) error {
 	// A source does not record which formats its rows use, and an earlier query node would misread a null list element.
-	if err := feature.Require(feature.Version(status.FeatureVersion), feature.Version5); err != nil {
+	// An earlier cluster would also discard the import history.
+	if err := feature.Require(feature.Version(status.FeatureVersion), feature.Version6); err != nil {
 		return err
 	}
 	if config.TargetStore == nil {
