@@ -117,6 +117,13 @@ groups:
         annotations:
           summary: "A shard of {{ $labels.instance }} has over 128 segments"
           runbook: docs/monitoring.md#veclogcompactionbehind
+      - alert: VeclogErasureOverdue
+        expr: veclog_flush_erasure_delay_seconds > 0 or veclog_log_erasure_delay_seconds > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has missed an erasure deadline"
+          runbook: docs/monitoring.md#veclogerasureoverdue
       - alert: VeclogQueryShardsStale
         expr: veclog_query_stale_shards > 0
         for: 10m

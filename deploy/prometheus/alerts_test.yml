@@ -163,6 +163,17 @@ tests:
         exp_alerts: [{exp_labels: {instance: n, severity: warning}, exp_annotations: {summary: "A shard of n has over 128 segments", runbook: "docs/monitoring.md#veclogcompactionbehind"}}]
   - interval: 1m
     input_series:
+      - {series: 'veclog_flush_erasure_delay_seconds{instance="f"}', values: 0x5 4000x60}
+      - {series: 'veclog_log_erasure_delay_seconds{instance="l"}', values: 0x5 4000x60}
+    alert_rule_test:
+      - {alertname: VeclogErasureOverdue, eval_time: 5m}
+      - alertname: VeclogErasureOverdue
+        eval_time: 12m
+        exp_alerts:
+          - {exp_labels: {instance: f, severity: warning}, exp_annotations: {summary: "f has missed an erasure deadline", runbook: "docs/monitoring.md#veclogerasureoverdue"}}
+          - {exp_labels: {instance: l, severity: warning}, exp_annotations: {summary: "l has missed an erasure deadline", runbook: "docs/monitoring.md#veclogerasureoverdue"}}
+  - interval: 1m
+    input_series:
       - {series: 'veclog_query_stale_shards{instance="n"}', values: 0x5 1x60}
     alert_rule_test:
       - {alertname: VeclogQueryShardsStale, eval_time: 5m}

@@ -126,6 +126,7 @@ func (d *epochDriver) runAction(ctx context.Context, action *shardowner.Action) 
 		w.node.shardHealth.recordResult(time.Now(), w.id, action.Kind, err)
 	}
 	if err != nil && !isConflict {
+		w.node.corruptSegments.recordFailure(w.id, err)
 		w.node.reportFailure(ctx, string(action.Kind), w.id.String(), err)
 	} else if seal, visitRows := action.GetUploadedSeal(); err == nil && visitRows != nil {
 		d.index.OfferSeal(seal, visitRows, action.Size)

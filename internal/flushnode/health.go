@@ -30,6 +30,7 @@ func (n *flushNode) registerHealthReporters() {
 		return &nodepb.NodeHealth{
 			Outcomes: []*nodepb.Outcomes{n.failures.GetOutcomes(time.Now(), "flush")}, NewFlushShards: n.listNewShards(),
 			HasLostFailingShards: n.shardHealth.isRetained(time.Now()), ErasureDelayNs: int64(n.getErasureDelay()),
+			CorruptSegmentKeys: n.corruptSegments.listKeys(),
 		}
 	})
 }

@@ -2,6 +2,7 @@ package flushnode
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,7 +27,11 @@ func (n *flushNode) sweepHiddenVersions(ctx context.Context) {
 		}
 		startTime := time.Now()
 		isGarbage := func(key string) (bool, error) { return n.isHiddenGarbage(ctx, key) }
-		if err := objectstore.EraseHiddenVersions(ctx, n.storage.store, manifest.CollectionsPrefix, isGarbage); err != nil {
+		isOfDeletedSnapshot := func(key string) (bool, error) { return n.isOfDeletedSnapshot(ctx, key) }
+		if err := errors.Join(
+			objectstore.EraseHiddenVersions(ctx, n.storage.store, manifest.CollectionsPrefix, isGarbage),
+			objectstore.EraseHiddenVersions(ctx, n.storage.store, manifest.SnapshotSegmentsPrefix, isOfDeletedSnapshot),
+		); err != nil {
 			n.reportFailure(ctx, "erase_hidden_versions", "", err)
 			continue
 		}
@@ -58,4 +63,14 @@ func (n *flushNode) isHiddenGarbage(ctx context.Context, key string) (bool, erro
 	// As in garbage collection, the pins are read after the manifest.
 	pinned, isKnown, err := n.snapshots.ListPinnedSegments(ctx, id)
 	return isKnown && !pinned[segments[0]], err
+}
+
+// isOfDeletedSnapshot takes a key below manifest.SnapshotSegmentsPrefix. A snapshot's record precedes its segments.
+func (n *flushNode) isOfDeletedSnapshot(ctx context.Context, key string) (bool, error) {
+	segments := manifest.ParseListing([]string{key}).Segments
+	if len(segments) != 1 || !strings.HasPrefix(key, manifest.GetSnapshotSegmentsPrefix(segments[0].Sequence)) {
+		return false, nil
+	}
+	state, err := n.runtime.Catalog.Sync(ctx)
+	return err == nil && state.CollectionSnapshots[segments[0].Sequence] == nil, err
 }

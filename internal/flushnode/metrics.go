@@ -44,6 +44,9 @@ func (n *flushNode) registerMetrics() {
 	n.registerGauge("segments", "Segments in the manifests of this node's shards.", func() int64 { return n.summarizeManifests().segmentCount })
 	n.registerGauge("segment_bytes", "Size of the segments in the manifests of this node's shards.", func() int64 { return n.summarizeManifests().size })
 	n.registerGauge("max_shard_segments", "Highest segment count among this node's shards.", func() int64 { return n.summarizeManifests().maxSegmentCount })
+	n.registerGauge("erasure_delay_seconds", "Time since a missed erasure deadline of this node's shards and snapshots, or 0.", func() int64 {
+		return int64(n.getErasureDelay().Seconds())
+	})
 	n.registerGauge("oldest_delete_age_seconds", "Age of the oldest sealed write whose deleted or replaced row may still be in a segment.", func() int64 {
 		return int64(n.summarizeManifests().oldestDeleteAge.Seconds())
 	})

@@ -64,6 +64,7 @@ type flushNode struct {
 	dropCleanupNeeded  wait.Signal
 	storage            *storageMonitor
 	shardHealth        shardHealth
+	corruptSegments    corruptSegments
 	conflicts          conflictTable
 	// failureLog limits the log volume when an outage fails every shard at once.
 	failureLog *rate.Limiter
@@ -115,10 +116,10 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	n.records = newCheckpointRecorder(n)
 	n.log.ConfigureSubscriptions(logclient.SubscriptionConfig{DeliveryInterval: deliveryInterval})
+	n.createSnapshotManager()
 	n.registerMetrics()
 	n.registerHealthReporters()
 	n.createIndexer()
-	n.createSnapshotManager()
 	if err := n.claimBucket(startContext); err != nil {
 		return fmt.Errorf("--object-store %s: %w", config.ObjectStore, err)
 	}
@@ -136,7 +137,7 @@ func (n *flushNode) serveShards(ctx context.Context) {
 	defer n.goroutines.Wait()
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWork()
-	for _, run := range []func(context.Context){n.followPlacement, n.reduceMemoryPressure, n.removeDroppedCollections, n.sweepHiddenVersions, n.monitorStorage, n.monitorShards, n.monitorLogLinks, n.syncErasureClock, n.records.deleteSupersededRecords, n.records.followAliases, n.records.watchManifests, n.snapshots.Run} {
+	for _, run := range []func(context.Context){n.followPlacement, n.reduceMemoryPressure, n.removeDroppedCollections, n.sweepHiddenVersions, n.monitorStorage, n.monitorShards, n.monitorLogLinks, n.syncErasureClock, n.recheckCorruptSegments, n.records.deleteSupersededRecords, n.records.followAliases, n.records.watchManifests, n.snapshots.Run} {
 		n.goroutines.Go(func() { run(workContext) })
 	}
 	<-ctx.Done()

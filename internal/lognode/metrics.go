@@ -33,6 +33,8 @@ func registerGauges(n *logNode) {
 		}
 		return count
 	})
+	registerGauge("veclog_log_erasure_delay_seconds", "Time since a missed erasure deadline of a WAL file, or 0.",
+		func() int64 { return int64(n.store.GetErasureDelay().Seconds()) })
 	registerGauge("veclog_log_led_groups", "Raft groups that this node leads.", n.host.LedGroupCount.Load)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "veclog_log_max_commit_latency_seconds", Help: "Longest time from admission to acknowledgement in the last 500 ms."},
 		func() float64 { return n.host.GetCommitLatency().Seconds() })

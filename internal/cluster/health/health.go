@@ -145,6 +145,7 @@ func Diagnose(observations Observations) (problems []Problem, verdicts map[strin
 	d.addCredentialsImpacts()
 	d.addCoordinationImpacts()
 	d.addErasureImpacts()
+	d.addCorruptionImpacts()
 	d.addFenceImpacts()
 	d.addDrainImpacts()
 	d.addDropImpacts()

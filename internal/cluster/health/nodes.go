@@ -220,6 +220,17 @@ func (d *diagnosis) addErasureImpacts() {
 	}
 }
 
+// addCorruptionImpacts reports the live segments that flush nodes cannot read.
+func (d *diagnosis) addCorruptionImpacts() {
+	for _, node := range d.Nodes {
+		if keys := node.Report.GetCorruptSegmentKeys(); len(keys) > 0 {
+			addImpact(d.explainBy(nil, node.Name+" has found missing or corrupt segments: "+strings.Join(keys, ", "), node.Name), impact{
+				description: "backups and erasure fail, and only query nodes may still have those rows; copy the objects from a backup, and empty no query node until then",
+			})
+		}
+	}
+}
+
 // addDropImpacts reports the log groups that belong to no live collection.
 func (d *diagnosis) addDropImpacts() {
 	for _, drop := range d.StalledDrops {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -34,8 +35,8 @@ func TestDrainedNodeGetsTasksOnlyIfNoOtherIsUsable(t *testing.T) {
 	require.Equal(t, []string{"flush-0"}, listSchedulingNodes())
 }
 
-func TestOnlyTheEarliestRegisteredNodeRunsExpiry(t *testing.T) {
-	server := metatest.Start(t)
+// registerNodesWithExpiryWork registers flush-1 before flush-0.
+func registerNodesWithExpiryWork(t *testing.T, server *metatest.Server) *metastore.CatalogState {
 	for _, name := range []string{"flush-1", "flush-0"} {
 		server.Store.RegisterNode(t.Context(), &metapb.Node{Name: name, Role: metapb.RoleFlush})
 		_, err := server.Catalog.WaitUntil(t.Context(), func(state *metastore.CatalogState) bool { return state.LiveNodes[name] })
@@ -43,7 +44,19 @@ func TestOnlyTheEarliestRegisteredNodeRunsExpiry(t *testing.T) {
 	}
 	catalog := *server.Catalog.GetState()
 	catalog.CollectionSnapshots = map[uint64]*metapb.CollectionSnapshot{1: {Id: 1, ExpireUnixMs: 1}}
-	key := taskKey{"expire_snapshots", ""}
-	require.Contains(t, NewManager(Config{NodeName: "flush-1"}).planTasks(&catalog, time.Now()), key)
-	require.NotContains(t, NewManager(Config{NodeName: "flush-0"}).planTasks(&catalog, time.Now()), key)
+	return &catalog
+}
+
+func TestOnlyTheEarliestRegisteredNodeRunsExpiry(t *testing.T) {
+	catalog, key := registerNodesWithExpiryWork(t, metatest.Start(t)), taskKey{"expire_snapshots", ""}
+	require.Contains(t, NewManager(Config{NodeName: "flush-1"}).planTasks(catalog, time.Now()), key)
+	require.NotContains(t, NewManager(Config{NodeName: "flush-0"}).planTasks(catalog, time.Now()), key)
+}
+
+func TestFirstNodeAlsoRunsExpiryBesideNodesOfFeatureVersion4(t *testing.T) {
+	server := metatest.StartAtFeatureVersion(t, feature.Version4)
+	catalog := registerNodesWithExpiryWork(t, server)
+	for _, name := range []string{"flush-0", "flush-1"} {
+		require.Contains(t, NewManager(Config{NodeName: name}).planTasks(catalog, time.Now()), taskKey{"expire_snapshots", ""})
+	}
 }
