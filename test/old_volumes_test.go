@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,9 +10,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -85,6 +88,56 @@ func TestRecoveryFromOldVolumesKeepsFlushedAndLaterRows(t *testing.T) {
 			c := cluster.NewClient(client.Config{})
 			keys = append(keys, insertNamedRows(t, c, "photos", "recovered", 1)...)
 			require.Len(t, getRows(t, c, "photos", keys...), len(keys))
+		})
+	}
+}
+
+func TestLogNodesRefuseAnOldMetaDiskWhoseRevisionHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	for name, laggingNodes := range map[string][]string{"all log nodes": nil, "beside a lagging one that accepts it": {"log-2"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := metaCluster{harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1}), t}
+			cluster.KillNodes(append(laggingNodes, "meta")...)
+			restoreVolumes := copyVolumes(t, cluster.Cluster, "meta")
+			cluster.StartNodes("meta")
+			if laggingNodes != nil {
+				// A new collection is placed only on nodes with a lease.
+				cluster.runOperation("meta-0", clientv3.OpPut("/veclog/catalog/live/log-2", ""))
+			}
+			unflushed := cluster.createUnflushedCollection("unflushed")
+			for _, node := range cluster.SelectNodes("log-0", "log-1") {
+				harness.WaitUntil(t, node.Name+" has saved the collection", func() bool {
+					content, _ := os.ReadFile(filepath.Join(node.DataDirectory, "metadata-copy"))
+					return bytes.Contains(content, []byte("placements/"))
+				})
+			}
+			lostRevision := cluster.runOperation("meta-0", clientv3.OpGet(probeKey)).Get().Header.Revision
+			cluster.KillNodes()
+			restoreVolumes()
+			cluster.StartNodes("meta")
+			for range lostRevision {
+				cluster.runOperation("meta-0", clientv3.OpPut(probeKey, ""))
+			}
+			cluster.launchNodes("log-0", "log-1", "log-2")
+			cluster.waitForLogMessage("log-0", "lacks the history that this node has seen")
+			harness.WaitUntil(t, "the command names the remedy", func() bool {
+				_, err := cluster.runDeclareLost()
+				return err != nil && strings.Contains(err.Error(), "or else with empty directories")
+			})
+			for _, name := range laggingNodes {
+				harness.WaitUntil(t, name+" has accepted the old disk", func() bool {
+					marker := cluster.runOperation("meta-0", clientv3.OpGet(metastore.HistoryMarkerPrefix+name)).Get()
+					return marker.Count > 0 && marker.Kvs[0].ModRevision > lostRevision
+				})
+			}
+
+			cluster.KillNodes("meta")
+			cluster.DeleteNodeData("meta")
+			cluster.launchNodes("meta-0")
+			cluster.declareLost("--object-store", cluster.GetObjectStoreURL())
+			cluster.StartNodes("flush", "query", "gateway")
+			unflushed.VerifyHistory()
 		})
 	}
 }

@@ -147,8 +147,8 @@ func checkNodesAreKnown(current *survey, state *metastore.CatalogState, declared
 func checkServedMetadata(current *survey, served *servedMetadata) error {
 	_, logNodeCopies := current.listCopies("")
 	for _, offered := range logNodeCopies {
-		if !includesCopy(served.clusterID, served.revision, offered) {
-			return fmt.Errorf("the meta nodes serve cluster %q at revision %d, but log nodes have cluster %q at revision %d; "+
+		if !includesCopy(served.clusterID, served.revision, offered) || metastore.LacksMarker(served.identityEntries, offered) {
+			return fmt.Errorf("the meta nodes serve cluster %q at revision %d, but log nodes have cluster %q at revision %d, with changes that those lack; "+
 				"stop the meta nodes, start them with their current disks or else with empty directories, and run this command again",
 				served.clusterID, served.revision, offered.ClusterId, offered.Revision)
 		}

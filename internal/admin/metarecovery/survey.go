@@ -183,7 +183,9 @@ func (s *survey) hasCurrentMajority() bool {
 	_, logNodeCopies := s.listCopies("")
 	if latest == nil || s.isSuperseded(latest.Stored.ClusterId, latest.Stored.Revision) || slices.ContainsFunc(logNodeCopies, func(offered *metapb.MetadataCopy) bool {
 		return !slices.ContainsFunc(slices.Collect(maps.Values(s.descriptions)), func(description *metapb.MetadataDescription) bool {
-			return description.Stored.GetClusterId() == latest.Stored.ClusterId &&
+			// The marker may be among the unapplied entries.
+			lacksMarker := description.UnappliedEntryCount == 0 && metastore.LacksMarker(description.Stored.GetEntries(), offered)
+			return description.Stored.GetClusterId() == latest.Stored.ClusterId && !lacksMarker &&
 				includesCopy(latest.Stored.ClusterId, description.Stored.Revision+description.UnappliedEntryCount, offered)
 		})
 	}) {
@@ -203,7 +205,7 @@ func (s *survey) hasCurrentMajority() bool {
 	return usableCount > voterCount/2
 }
 
-// includesCopy reports whether the metadata of clusterID at revision has all that offered has.
+// includesCopy reports whether the metadata of clusterID at revision has all that offered has, unless it lacks the marker of offered.
 func includesCopy(clusterID string, revision int64, offered *metapb.MetadataCopy) bool {
 	return offered.ClusterId == clusterID && offered.Revision <= revision
 }
@@ -212,21 +214,36 @@ func includesCopy(clusterID string, revision int64, offered *metapb.MetadataCopy
 type servedMetadata struct {
 	clusterID            string
 	generation, revision int64
+	// identityEntries has the cluster's key and the history markers.
+	identityEntries []*metapb.MetadataEntry
 }
 
 // readServedMetadata returns the latest generation that a quorum at one of endpoints serves, or nil.
 func (c *Cluster) readServedMetadata(ctx context.Context, endpoints []string) (latest *servedMetadata) {
-	responses, _ := callMetaNodes(ctx, c, endpoints, callTimeout, func(ctx context.Context, connection *grpc.ClientConn) (*etcdserverpb.RangeResponse, error) {
-		return etcdserverpb.NewKVClient(connection).Range(clientv3.WithRequireLeader(ctx), &etcdserverpb.RangeRequest{Key: []byte(metastore.ClusterKey)})
-	})
-	for _, response := range responses {
-		served := &servedMetadata{revision: response.Header.Revision}
-		for _, pair := range response.Kvs {
-			served.clusterID, served.generation = metastore.FindCluster([]*metapb.MetadataEntry{metastore.ConvertPair(pair)})
-		}
+	responses, _ := callMetaNodes(ctx, c, endpoints, callTimeout, readIdentity)
+	for _, served := range responses {
 		if latest == nil || served.generation > latest.generation {
 			latest = served
 		}
 	}
 	return latest
+}
+
+func readIdentity(ctx context.Context, connection *grpc.ClientConn) (*servedMetadata, error) {
+	served := &servedMetadata{}
+	for _, request := range []*etcdserverpb.RangeRequest{
+		{Key: []byte(metastore.ClusterKey)},
+		{Key: []byte(metastore.HistoryMarkerPrefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(metastore.HistoryMarkerPrefix))},
+	} {
+		response, err := etcdserverpb.NewKVClient(connection).Range(clientv3.WithRequireLeader(ctx), request)
+		if err != nil {
+			return nil, err
+		}
+		served.revision = response.Header.Revision
+		for _, pair := range response.Kvs {
+			served.identityEntries = append(served.identityEntries, metastore.ConvertPair(pair))
+		}
+	}
+	served.clusterID, served.generation = metastore.FindCluster(served.identityEntries)
+	return served, nil
 }

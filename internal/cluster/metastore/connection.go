@@ -24,7 +24,7 @@ const (
 	retryDelay        = 50 * time.Millisecond
 )
 
-// etcdConnection runs transactions and watches on whichever meta node answers. It knows no key but the cluster's.
+// etcdConnection runs transactions and watches on whichever meta node answers. It knows only the keys that identify a history.
 type etcdConnection struct {
 	// gatewayProcessID is the metapb.Node.ProcessId of the last registration that a gateway has attempted.
 	gatewayProcessID atomic.Uint64
@@ -97,9 +97,13 @@ func (c *etcdConnection) attemptTransaction(ctx context.Context, client *clientv
 		txn.conditions = slices.Concat(txn.conditions, requireCluster(before.clusterID, maxFeatureVersion),
 			[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(clusterKey), "=", before.generation)})
 	}
-	getCluster := []clientv3.Op{clientv3.OpGet(clusterKey)}
+	identityReads := []clientv3.Op{clientv3.OpGet(clusterKey)}
+	marker, _ := c.history.getMarker()
+	if marker != nil {
+		identityReads = append(identityReads, clientv3.OpGet(HistoryMarkerPrefix+marker.LogNode))
+	}
 	response, err := client.Txn(ctx).If(txn.conditions...).
-		Then(slices.Concat(getCluster, txn.onSuccess)...).Else(slices.Concat(getCluster, txn.onFailure)...).Commit()
+		Then(slices.Concat(identityReads, txn.onSuccess)...).Else(slices.Concat(identityReads, txn.onFailure)...).Commit()
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +114,15 @@ func (c *etcdConnection) attemptTransaction(ctx context.Context, client *clientv
 			return nil, fmt.Errorf("decode %s: %w", clusterKey, err)
 		}
 	}
-	if err := c.history.checkAnswer(before, answer); err != nil {
+	response.Responses = response.Responses[1:]
+	if marker != nil {
+		err = c.history.checkMarker(marker, answer, getFirstValue(response))
+		response.Responses = response.Responses[1:]
+	}
+	if err == nil {
+		err = c.history.checkAnswer(before, answer)
+	}
+	if err != nil {
 		// etcd's client resumes a watch on whichever server answers at the address. The answer to a request
 		// from before the cluster ID was known may only be late, which is no reason to end other calls.
 		if before.clusterID != "" {
@@ -118,7 +130,6 @@ func (c *etcdConnection) attemptTransaction(ctx context.Context, client *clientv
 		}
 		return nil, err
 	}
-	response.Responses = response.Responses[1:]
 	return response, nil
 }
 

@@ -5,7 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
+
+const outdatedMetadataMessage = "ignoring outdated metadata; if the current meta disks are lost, run `veclog declare-lost`"
 
 // historyGuard detects meta nodes whose state does not continue the history that this process has seen.
 type historyGuard struct {
@@ -23,6 +27,9 @@ type historyGuard struct {
 	recovery error
 	// foreign is set from an answer of another cluster, or of outdated metadata, until the next current answer.
 	foreign bool
+	// marker is nil, or the last one that the node's local copy has committed. lacksMarker is set while the answers lack it.
+	marker      *metapb.HistoryMarker
+	lacksMarker bool
 }
 
 type history struct {
@@ -59,6 +66,43 @@ func (g *historyGuard) getHistory() (history, error) {
 	return g.seen, cmp.Or(g.regression, g.recovery)
 }
 
+// requireMarker makes the guard refuse the metadata of the marker's generation unless it has the marker.
+func (g *historyGuard) requireMarker(marker *metapb.HistoryMarker) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.marker = marker
+}
+
+// getMarker returns what the answer to a linearizable request that starts now must have, or nil, and whether the last answer lacked it.
+func (g *historyGuard) getMarker() (marker *metapb.HistoryMarker, isLacking bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.marker, g.lacksMarker
+}
+
+// checkMarker precedes checkAnswer. value is that of the key of marker, which getMarker returned before the request.
+func (g *historyGuard) checkMarker(marker *metapb.HistoryMarker, answer history, value []byte) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	isOwnGeneration := answer.clusterID == cmp.Or(g.seen.clusterID, g.floor.clusterID) && answer.generation == marker.Generation
+	if !isOwnGeneration || hasMarker(value, marker) {
+		g.lacksMarker = false
+		return nil
+	}
+	err := fmt.Errorf("the meta node has revision %d, but lacks the history that this node has seen through revision %d", answer.revision, marker.Revision)
+	if !g.lacksMarker {
+		g.logger.Error(outdatedMetadataMessage, "error", err)
+	}
+	g.foreign, g.lacksMarker = true, true
+	return err
+}
+
+// RefusesOldDisk reports whether the meta nodes that answered last lack changes of the node's local copy.
+func (s *Store) RefusesOldDisk() bool {
+	_, isLacking := s.etcd.history.getMarker()
+	return isLacking
+}
+
 // checkAnswer accepts or refuses the answer to a request that started after getHistory returned before.
 func (g *historyGuard) checkAnswer(before, answer history) error {
 	g.mutex.Lock()
@@ -78,7 +122,7 @@ func (g *historyGuard) checkAnswer(before, answer history) error {
 		err := fmt.Errorf("the meta node has generation %d and revision %d, but this node has seen later metadata", answer.generation, answer.revision)
 		if !g.foreign {
 			g.foreign = true
-			g.logger.Error("ignoring outdated metadata; if the current meta disks are lost, run `veclog declare-lost`", "error", err)
+			g.logger.Error(outdatedMetadataMessage, "error", err)
 		}
 		return err
 	}

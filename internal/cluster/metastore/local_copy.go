@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
@@ -38,6 +40,8 @@ const (
 	// placementSaveInterval paces the writes of the copy while replicas move. An outdated placement only repeats a move.
 	placementSaveInterval = time.Second
 	offerTimeout          = 10 * time.Second
+	// markerTimeout is the longest delay of a write of the copy by its marker. The copy matters most when the quorum has just been lost.
+	markerTimeout = 250 * time.Millisecond
 )
 
 // localCopy follows the catalog and the records of the log disks, and stores them in one file: an encoded
@@ -45,6 +49,7 @@ const (
 type localCopy struct {
 	path, nodeName string
 	etcd           *etcdConnection
+	processID      uint64
 	// changed is notified by every change, and saveNeeded by those that must not wait for placementSaveInterval.
 	changed, saveNeeded wait.Signal
 
@@ -53,7 +58,7 @@ type localCopy struct {
 	isSpareRemoved bool
 
 	mutex sync.Mutex
-	// stored is the content of the file at the start, or nil, with the last durable MinGeneration. It counts until both prefixes are listed.
+	// stored is the content of the file, or nil. It counts until both prefixes are listed, and while the meta nodes lack its marker.
 	stored            *metapb.MetadataCopy
 	catalog, logDisks prefixCopy
 }
@@ -67,7 +72,7 @@ type prefixCopy struct {
 
 // openLocalCopy treats a corrupt file like a missing one, because the other log nodes have copies too.
 func openLocalCopy(path, nodeName string, etcd *etcdConnection) *localCopy {
-	c := &localCopy{path: path, nodeName: nodeName, etcd: etcd, changed: wait.NewSignal(), saveNeeded: wait.NewSignal()}
+	c := &localCopy{path: path, nodeName: nodeName, etcd: etcd, processID: rand.Uint64(), changed: wait.NewSignal(), saveNeeded: wait.NewSignal()}
 	c.catalog.owner, c.logDisks.owner = c, c
 	content, err := os.ReadFile(path)
 	if err == nil {
@@ -143,14 +148,19 @@ func ConvertPair(pair *mvccpb.KeyValue) *metapb.MetadataEntry {
 
 // getCopy returns nil if the node has none.
 func (c *localCopy) getCopy() *metapb.MetadataCopy {
+	// A watch can deliver events of an old disk before a request has noticed that disk.
+	marker, isMarkerLacking := c.etcd.history.getMarker()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.catalog.revision == 0 || c.logDisks.revision == 0 {
+	if c.catalog.revision == 0 || c.logDisks.revision == 0 || isMarkerLacking {
 		return c.stored
 	}
 	entries := slices.AppendSeq(slices.Collect(maps.Values(c.catalog.entries)), maps.Values(c.logDisks.entries))
 	clusterID, _ := FindCluster(entries)
-	return &metapb.MetadataCopy{ClusterId: clusterID, Revision: c.catalog.revision, LogDisksRevision: c.logDisks.revision, Entries: entries, MinGeneration: c.stored.GetMinGeneration()}
+	return &metapb.MetadataCopy{
+		ClusterId: clusterID, Revision: c.catalog.revision, LogDisksRevision: c.logDisks.revision, Entries: entries,
+		MinGeneration: c.stored.GetMinGeneration(), Marker: marker,
+	}
 }
 
 // saveChanges does not wait for a hung disk when ctx ends.
@@ -169,11 +179,41 @@ func (c *localCopy) saveChanges(ctx context.Context) {
 			return
 		}
 		pacingTimer = nil
-		if err := disk.RunDetachedAction(ctx, c.saveFile); err != nil && ctx.Err() == nil {
+		if err := c.markAndSave(ctx); err != nil && ctx.Err() == nil {
 			c.etcd.logger.Warn("could not save the local copy of the metadata", "path", c.path, "error", err)
 			pacingTimer = time.After(10 * placementSaveInterval)
 		}
 	}
+}
+
+// markAndSave writes the file a second time if the marker is late.
+func (c *localCopy) markAndSave(ctx context.Context) error {
+	markErr := c.markCopy(ctx, markerTimeout)
+	if err := disk.RunDetachedAction(ctx, c.saveFile); err != nil || markErr == nil {
+		return err
+	}
+	if err := c.markCopy(ctx, maxAttemptTimeout); err != nil {
+		return fmt.Errorf("commit its marker: %w", err)
+	}
+	return disk.RunDetachedAction(ctx, c.saveFile)
+}
+
+// markCopy commits the marker of the current copy.
+func (c *localCopy) markCopy(ctx context.Context, timeout time.Duration) error {
+	c.mutex.Lock()
+	revision, clusterEntry := max(c.catalog.revision, c.logDisks.revision), c.catalog.entries[clusterKey]
+	c.mutex.Unlock()
+	cluster := &metapb.Cluster{}
+	if err := cluster.UnmarshalVT(clusterEntry.GetValue()); err != nil || feature.Version(cluster.FeatureVersion) < feature.Version6 {
+		return err
+	}
+	marker := &metapb.HistoryMarker{LogNode: c.nodeName, ProcessId: c.processID, Generation: clusterEntry.CreateRevision, Revision: revision}
+	if committed, _ := c.etcd.history.getMarker(); marker.EqualVT(committed) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return c.etcd.commitMarker(ctx, marker)
 }
 
 func (c *localCopy) saveFile() error {
@@ -192,10 +232,16 @@ func (c *localCopy) writeFile(current *metapb.MetadataCopy) error {
 		err = disk.RemoveSpare(c.path)
 		c.isSpareRemoved = err == nil
 	}
+	if err == nil {
+		err = disk.ReplaceFileThroughSpare(c.path, binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+	}
 	if err != nil {
 		return err
 	}
-	return disk.ReplaceFileThroughSpare(c.path, binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stored = current
+	return nil
 }
 
 // storeMinGeneration makes the node ignore the generations before announced, also after a restart. Its offers say so once that is durable.
@@ -206,17 +252,12 @@ func (c *localCopy) storeMinGeneration(announced *metapb.Lineage) error {
 		return nil
 	}
 	c.etcd.history.raiseMinGeneration(announced.ClusterId, announced.Generation)
-	next := cmp.Or(c.getCopy(), &metapb.MetadataCopy{})
-	next = &metapb.MetadataCopy{
-		ClusterId: announced.ClusterId, Revision: next.Revision, LogDisksRevision: next.LogDisksRevision, Entries: next.Entries, MinGeneration: announced.Generation,
-	}
+	next := cmp.Or(c.getCopy().CloneVT(), &metapb.MetadataCopy{})
+	next.ClusterId, next.MinGeneration = announced.ClusterId, announced.Generation
 	if err := c.writeFile(next); err != nil {
 		return err
 	}
 	c.etcd.logger.Warn("ignoring the metadata before a rebuild", "min_generation", announced.Generation)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.stored = next
 	return nil
 }
 
@@ -261,5 +302,6 @@ func (c *localCopy) sendOffer(ctx context.Context, metaNode metapb.MembershipCli
 func GetCopyHeader(source *metapb.MetadataCopy) *metapb.MetadataCopy {
 	return &metapb.MetadataCopy{
 		ClusterId: source.GetClusterId(), Revision: source.GetRevision(), LogDisksRevision: source.GetLogDisksRevision(), MinGeneration: source.GetMinGeneration(),
+		Marker: source.GetMarker(),
 	}
 }

@@ -35,7 +35,7 @@ func FindCluster(entries []*metapb.MetadataEntry) (clusterID string, generation 
 	return "", 0
 }
 
-// CompareCopies orders the copies of one cluster from the earliest to the latest.
+// CompareCopies orders the copies of one history from the earliest to the latest.
 func CompareCopies(a, b *metapb.MetadataCopy) int {
 	return cmp.Or(cmp.Compare(a.GetRevision(), b.GetRevision()), cmp.Compare(a.GetLogDisksRevision(), b.GetLogDisksRevision()))
 }
@@ -63,13 +63,16 @@ func ChooseGeneration(copies []*metapb.MetadataCopy, storeRevision int64) int64 
 	return max(slices.MaxFunc(copies, CompareCopies).Revision, storeRevision) + recoveryRevisionGap
 }
 
-// NewRecoveryDraft takes the catalog from the latest of all copies, and the other keys from the latest of metaDiskCopies.
+// NewRecoveryDraft takes the catalog from SelectLatestCopy, and the other keys from the latest of metaDiskCopies.
 // generation comes from ChooseGeneration. The copies belong to one cluster, and there is at least one.
 func NewRecoveryDraft(metaDiskCopies, logNodeCopies []*metapb.MetadataCopy, generation int64) (*RecoveryDraft, error) {
 	copies := slices.Concat(metaDiskCopies, logNodeCopies)
-	latest := slices.MaxFunc(copies, CompareCopies)
-	if latest.Revision >= generation {
-		return nil, fmt.Errorf("a copy of the metadata has revision %d, so another rebuild has superseded generation %d", latest.Revision, generation)
+	if revision := slices.MaxFunc(copies, CompareCopies).Revision; revision >= generation {
+		return nil, fmt.Errorf("a copy of the metadata has revision %d, so another rebuild has superseded generation %d", revision, generation)
+	}
+	latest, err := SelectLatestCopy(metaDiskCopies, logNodeCopies)
+	if err != nil {
+		return nil, err
 	}
 	state, err := DecodeCatalog(latest)
 	if err != nil {

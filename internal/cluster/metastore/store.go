@@ -82,6 +82,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		store.localCopy = openLocalCopy(config.LocalCopyPath, config.LogNodeName, &store.etcd)
 		stored := store.localCopy.stored
 		store.etcd.history.floor = history{stored.GetClusterId(), stored.GetMinGeneration(), stored.GetRevision()}
+		store.etcd.history.marker = stored.GetMarker()
 		store.etcd.background.Go(func() { store.localCopy.offerWithoutQuorum(store.etcd.lifetime) })
 	}
 	store.etcd.background.Go(func() {

@@ -27,6 +27,9 @@ func (s *monitorService) GetGeneration(ctx context.Context, request *nodepb.GetG
 		generation, err := s.runtime.askLogNodes(ctx, proxiedGenerationTimeout)
 		return &nodepb.GetGenerationResponse{Generation: generation}, err
 	}
+	if s.runtime.Meta.RefusesOldDisk() {
+		return nil, status.Errorf(codes.FailedPrecondition, "log node %s has later metadata than the meta nodes; run `veclog status --meta-endpoints`", s.runtime.Name)
+	}
 	return &nodepb.GetGenerationResponse{Generation: s.runtime.Meta.GetLatestGeneration()}, nil
 }
 

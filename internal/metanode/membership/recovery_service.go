@@ -45,9 +45,9 @@ func (l *lostEndpoints) contains(endpoint string) bool {
 // offerTable holds the copies of the metadata that log nodes currently offer. It is safe for concurrent use.
 type offerTable struct {
 	mutex sync.Mutex
-	// headers has each log node's last offer, and latestCopies the one complete copy of each cluster ID.
+	// headers has each log node's last offer, and latestCopies the complete copies that no other one replaces.
 	headers      map[string]receivedOffer
-	latestCopies map[string]*metapb.MetadataCopy
+	latestCopies []*metapb.MetadataCopy
 }
 
 type receivedOffer struct {
@@ -59,17 +59,24 @@ func (t *offerTable) addOffer(offer *metapb.MetadataOffer, now time.Time) (needs
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.headers == nil {
-		t.headers, t.latestCopies = map[string]receivedOffer{}, map[string]*metapb.MetadataCopy{}
+		t.headers = map[string]receivedOffer{}
 	}
-	offered := offer.GetCopy()
-	if metastore.CompareCopies(offered, t.latestCopies[offered.GetClusterId()]) > 0 {
+	offered, header := offer.GetCopy(), metastore.GetCopyHeader(offer.GetCopy())
+	// A revision does not tell whether a copy belongs to the history of another, so each node sends its entries once.
+	if known := t.headers[offer.LogNode].GetCopy(); offered.GetRevision() > 0 && !header.EqualVT(known) {
 		if len(offered.Entries) == 0 {
 			return true
 		}
-		t.latestCopies[offered.ClusterId] = offered
+		if !slices.ContainsFunc(t.latestCopies, func(latest *metapb.MetadataCopy) bool { return replacesCopy(latest, offered) }) {
+			t.latestCopies = append(slices.DeleteFunc(t.latestCopies, func(latest *metapb.MetadataCopy) bool { return replacesCopy(offered, latest) }), offered)
+		}
 	}
-	t.headers[offer.LogNode] = receivedOffer{&metapb.MetadataOffer{LogNode: offer.LogNode, Copy: metastore.GetCopyHeader(offered)}, now}
+	t.headers[offer.LogNode] = receivedOffer{&metapb.MetadataOffer{LogNode: offer.LogNode, Copy: header}, now}
 	return false
+}
+
+func replacesCopy(later, earlier *metapb.MetadataCopy) bool {
+	return later.ClusterId == earlier.ClusterId && metastore.CompareCopies(later, earlier) >= 0 && !metastore.LacksChanges(later, earlier)
 }
 
 func (t *offerTable) removeExpired(now time.Time) {
@@ -77,7 +84,7 @@ func (t *offerTable) removeExpired(now time.Time) {
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.headers, func(_ string, offer receivedOffer) bool { return now.Sub(offer.time) > offerDuration })
 	if len(t.headers) == 0 {
-		clear(t.latestCopies)
+		t.latestCopies = nil
 	}
 }
 
@@ -87,7 +94,7 @@ func (t *offerTable) listOffers() (offers []*metapb.MetadataOffer, copies []*met
 	for _, offer := range t.headers {
 		offers = append(offers, offer.MetadataOffer)
 	}
-	return offers, slices.Collect(maps.Values(t.latestCopies))
+	return offers, slices.Clone(t.latestCopies)
 }
 
 // listLineages describes the generation of each offer, as far as it is known. A copy has no etcd cluster ID.
