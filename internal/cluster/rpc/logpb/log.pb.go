@@ -1017,8 +1017,10 @@ type ReadHeadsRequest struct {
 	InsertRefusal string `protobuf:"bytes,5,opt,name=insert_refusal,json=insertRefusal,proto3" json:"insert_refusal,omitempty"`
 	// Asks for ReadHeadsResponse.fences. It needs feature version 6.
 	IncludesFences bool `protobuf:"varint,20,opt,name=includes_fences,json=includesFences,proto3" json:"includes_fences,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Asks, by shard, for the branches that hold some of its positions. Feature version 6.
+	BranchQueries map[uint32]*BranchQuery `protobuf:"bytes,30,rep,name=branch_queries,json=branchQueries,proto3" json:"branch_queries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadHeadsRequest) Reset() {
@@ -1093,13 +1095,18 @@ func (x *ReadHeadsRequest) GetIncludesFences() bool {
 	return false
 }
 
+func (x *ReadHeadsRequest) GetBranchQueries() map[uint32]*BranchQuery {
+	if x != nil {
+		return x.BranchQueries
+	}
+	return nil
+}
+
 // WriteFence is a record.Fence.
 type WriteFence struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Writer []byte                 `protobuf:"bytes,2,opt,name=writer,proto3" json:"writer,omitempty"`
-	// Asks, by shard, for the branches that hold some of its positions. Feature version 6.
-	BranchQueries map[uint32]*BranchQuery `protobuf:"bytes,30,rep,name=branch_queries,json=branchQueries,proto3" json:"branch_queries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Writer        []byte                 `protobuf:"bytes,2,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,13 +1151,6 @@ func (x *WriteFence) GetEpoch() uint64 {
 func (x *WriteFence) GetWriter() []byte {
 	if x != nil {
 		return x.Writer
-	}
-	return nil
-}
-
-func (x *WriteFence) GetBranchQueries() map[uint32]*BranchQuery {
-	if x != nil {
-		return x.BranchQueries
 	}
 	return nil
 }
@@ -1202,6 +1202,7 @@ func (x *BranchQuery) GetPositions() []uint64 {
 type BranchAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Parallel to the positions of the query. An ID is 0 if it is unknown, or if the position is past the head.
+	// It is empty if the leader has not yet applied a committed position of the query.
 	BranchIds     []uint32 `protobuf:"fixed32,1,rep,packed,name=branch_ids,json=branchIds,proto3" json:"branch_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1556,22 +1557,22 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	" \x01(\x03R\fcommitTimeNsJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"`\n" +
 	"\x0fSubscriptionEnd\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12$\n" +
-	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\"\xf3\x01\n" +
+	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\"\xa6\x03\n" +
 	"\x10ReadHeadsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12%\n" +
 	"\x0eserving_shards\x18\x03 \x03(\rR\rservingShards\x12+\n" +
 	"\x11applied_positions\x18\x04 \x03(\x04R\x10appliedPositions\x12%\n" +
 	"\x0einsert_refusal\x18\x05 \x01(\tR\rinsertRefusal\x12'\n" +
-	"\x0fincludes_fences\x18\x14 \x01(\bR\x0eincludesFences\"\xe7\x01\n" +
+	"\x0fincludes_fences\x18\x14 \x01(\bR\x0eincludesFences\x12V\n" +
+	"\x0ebranch_queries\x18\x1e \x03(\v2/.veclog.log.ReadHeadsRequest.BranchQueriesEntryR\rbranchQueries\x1aY\n" +
+	"\x12BranchQueriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.veclog.log.BranchQueryR\x05value:\x028\x01\":\n" +
 	"\n" +
 	"WriteFence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06writer\x18\x02 \x01(\fR\x06writer\x12P\n" +
-	"\x0ebranch_queries\x18\x1e \x03(\v2).veclog.log.WriteFence.BranchQueriesEntryR\rbranchQueries\x1aY\n" +
-	"\x12BranchQueriesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.veclog.log.BranchQueryR\x05value:\x028\x01\"+\n" +
+	"\x06writer\x18\x02 \x01(\fR\x06writer\"+\n" +
 	"\vBranchQuery\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\"-\n" +
 	"\fBranchAnswer\x12\x1d\n" +
@@ -1654,7 +1655,7 @@ var file_internal_cluster_rpc_logpb_log_proto_goTypes = []any{
 	(*HeadVersion)(nil),          // 19: veclog.log.HeadVersion
 	(*ConfirmHeadsRequest)(nil),  // 20: veclog.log.ConfirmHeadsRequest
 	(*ConfirmHeadsResponse)(nil), // 21: veclog.log.ConfirmHeadsResponse
-	nil,                          // 22: veclog.log.WriteFence.BranchQueriesEntry
+	nil,                          // 22: veclog.log.ReadHeadsRequest.BranchQueriesEntry
 	nil,                          // 23: veclog.log.ReadHeadsResponse.BranchAnswersEntry
 }
 var file_internal_cluster_rpc_logpb_log_proto_depIdxs = []int32{
@@ -1666,11 +1667,11 @@ var file_internal_cluster_rpc_logpb_log_proto_depIdxs = []int32{
 	11, // 5: veclog.log.SubscribeRequest.starts:type_name -> veclog.log.SubscriptionStart
 	13, // 6: veclog.log.SubscribeResponse.ends:type_name -> veclog.log.SubscriptionEnd
 	0,  // 7: veclog.log.SubscriptionEnd.code:type_name -> veclog.log.Code
-	22, // 8: veclog.log.WriteFence.branch_queries:type_name -> veclog.log.WriteFence.BranchQueriesEntry
+	22, // 8: veclog.log.ReadHeadsRequest.branch_queries:type_name -> veclog.log.ReadHeadsRequest.BranchQueriesEntry
 	23, // 9: veclog.log.ReadHeadsResponse.branch_answers:type_name -> veclog.log.ReadHeadsResponse.BranchAnswersEntry
 	15, // 10: veclog.log.ReadHeadsResponse.fences:type_name -> veclog.log.WriteFence
 	19, // 11: veclog.log.ConfirmHeadsRequest.versions:type_name -> veclog.log.HeadVersion
-	16, // 12: veclog.log.WriteFence.BranchQueriesEntry.value:type_name -> veclog.log.BranchQuery
+	16, // 12: veclog.log.ReadHeadsRequest.BranchQueriesEntry.value:type_name -> veclog.log.BranchQuery
 	17, // 13: veclog.log.ReadHeadsResponse.BranchAnswersEntry.value:type_name -> veclog.log.BranchAnswer
 	3,  // 14: veclog.log.Log.WatchLeaders:input_type -> veclog.log.WatchLeadersRequest
 	6,  // 15: veclog.log.Log.Append:input_type -> veclog.log.AppendRequest
