@@ -104,7 +104,9 @@ func Open(config Config) (*Runtime, error) {
 		Logger:   slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", config.Name),
 		Registry: prometheus.NewRegistry(),
 	}
-	r.Server = grpc.NewServer(append(rpc.ServerOptions(), rpc.RejectMisdirectedCalls(func() rpc.Identity { return r.GetIdentity(r.Name) })...)...)
+	getIdentity := func() rpc.Identity { return r.GetIdentity(r.Name) }
+	getVersion := func() feature.Version { return r.Catalog.GetState().FeatureVersion }
+	r.Server = grpc.NewServer(append(rpc.ServerOptions(), rpc.RejectMisdirectedCalls(getIdentity, getVersion)...)...)
 	r.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r.Metrics = promauto.With(r.Registry)
 	r.Metrics.NewGauge(prometheus.GaugeOpts{

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/sidesocket"
 )
 
@@ -31,9 +32,9 @@ type Identity struct {
 
 func (i Identity) String() string { return i.ClusterID + "/" + i.NodeName }
 
-// GetRequestMetadata implements credentials.PerRPCCredentials.
+// GetRequestMetadata implements credentials.PerRPCCredentials. It also states the feature version that the caller supports.
 func (i Identity) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return map[string]string{identityHeader: i.String()}, nil
+	return map[string]string{identityHeader: i.String(), versionHeader: latestVersionText}, nil
 }
 
 // RequireTransportSecurity implements credentials.PerRPCCredentials. An identity is not a secret.
@@ -41,8 +42,9 @@ func (Identity) RequireTransportSecurity() bool { return false }
 
 // RejectMisdirectedCalls makes a server fail the calls that are meant for another identity. It also closes their
 // connection, so that a caller whom a stale DNS record has misled looks the name up again. The other calls may have side sockets,
-// whose server is set here because gRPC accepts only one handshake.
-func RejectMisdirectedCalls(getIdentity func() Identity) []grpc.ServerOption {
+// whose server is set here because gRPC accepts only one handshake. It also fails the calls of a build that does not support
+// the cluster's feature version, which getVersion returns.
+func RejectMisdirectedCalls(getIdentity func() Identity, getVersion func() feature.Version) []grpc.ServerOption {
 	checkCall := func(ctx context.Context, info *tap.Info) (context.Context, error) {
 		for _, expected := range info.Header[identityHeader] {
 			if actual := getIdentity().String(); expected != actual {
@@ -52,10 +54,10 @@ func RejectMisdirectedCalls(getIdentity func() Identity) []grpc.ServerOption {
 				return nil, status.Errorf(codes.Unavailable, "the node at this address is %q, expected %.200q", actual, expected)
 			}
 		}
-		return ctx, nil
+		return ctx, checkCallerVersion(getCallerVersion(info.Header), getVersion())
 	}
 	sockets := sidesocket.NewServer(connectionExposer{insecure.NewCredentials()}, MaxMessageSize)
-	return []grpc.ServerOption{grpc.InTapHandle(checkCall), grpc.Creds(sockets), grpc.ChainStreamInterceptor(sockets.InterceptStream)}
+	return []grpc.ServerOption{grpc.InTapHandle(checkCall), grpc.Creds(sockets), grpc.ChainStreamInterceptor(sockets.InterceptStream, endOutdatedStreams(getVersion))}
 }
 
 // connectionExposer gives each call access to its connection. TLS is applied by the listener.

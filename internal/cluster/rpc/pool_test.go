@@ -14,13 +14,14 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/tcp"
 )
 
 func startServer(t *testing.T, identity Identity) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := grpc.NewServer(RejectMisdirectedCalls(func() Identity { return identity })...)
+	server := grpc.NewServer(RejectMisdirectedCalls(func() Identity { return identity }, func() feature.Version { return feature.Latest })...)
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/responselimit"
@@ -51,7 +52,7 @@ func startServer(t *testing.T, usesSideSockets bool, search SearchFunc) (*testSe
 	require.NoError(t, err)
 	service := &testServer{search: search, failures: make(chan error)}
 	service.responses = responselimit.New(200<<10, func() error { return status.Error(codes.ResourceExhausted, "response limit") })
-	server := grpc.NewServer(append(rpc.ServerOptions(), rpc.RejectMisdirectedCalls(func() rpc.Identity { return rpc.Identity{} })...)...)
+	server := grpc.NewServer(append(rpc.ServerOptions(), rpc.RejectMisdirectedCalls(func() rpc.Identity { return rpc.Identity{} }, func() feature.Version { return feature.Latest })...)...)
 	querypb.RegisterQueryServer(server, service)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
