@@ -46,6 +46,8 @@ type Collection struct {
 	ID string
 	// WriteState is ignored by CreateCollection.
 	WriteState WriteState
+	// PredecessorIDs lists the last collections whose rows this one has received through switches, oldest first. CreateCollection ignores it.
+	PredecessorIDs []string
 }
 
 // Shard is the placement and progress of one shard.
@@ -191,6 +193,7 @@ func decodeCollection(collection *veclogv1.Collection) Collection {
 		ID:             collection.GetId(),
 		AttributeTypes: collection.GetAttributeTypes(),
 		WriteState:     decodeWriteState(collection.GetWriteState()),
+		PredecessorIDs: collection.GetPredecessorIds(),
 
 		TombstoneRetention: collection.GetTombstoneRetention().AsDuration(),
 	}

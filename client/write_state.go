@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
@@ -30,17 +31,43 @@ type WriteState struct {
 	PeerID string `json:"peer_id"`
 	// IsPending means that the call that has set Mode is running or has failed, so some shards may still have the previous mode.
 	IsPending bool `json:"is_pending"`
+	// IsSwitching means that a standby's mirror is going to switch to it, or that a retired collection's successor is not known to be promoted.
+	IsSwitching bool `json:"is_switching"`
+	// IsMirrorStopped means that a standby's mirror has copied nothing for 30 s.
+	IsMirrorStopped bool `json:"is_mirror_stopped"`
 }
 
 // PromoteCollection makes a standby or fenced collection writable. No write of its mirror commits after the call has returned.
 // For a retired collection it returns ErrConflict, unless force is set.
 func (c *Client) PromoteCollection(ctx context.Context, name string, force bool) (WriteState, error) {
-	return c.SetWriteState(ctx, &veclogv1.SetWriteStateRequest{Collection: name, Mode: string(Writable), Force: force})
+	return c.replaceWriteState(ctx, &veclogv1.SetWriteStateRequest{Collection: name, Mode: string(Writable), Force: force})
 }
 
 // DemoteCollection makes a collection a standby without a mirror. It refuses all writes, and the next mirror into it replaces its rows.
 func (c *Client) DemoteCollection(ctx context.Context, name string) (WriteState, error) {
-	return c.SetWriteState(ctx, &veclogv1.SetWriteStateRequest{Collection: name, Mode: string(Standby)})
+	return c.replaceWriteState(ctx, &veclogv1.SetWriteStateRequest{Collection: name, Mode: string(Standby)})
+}
+
+// replaceWriteState sends request with the current ID and epoch, so that a late attempt changes no later collection or write state.
+func (c *Client) replaceWriteState(ctx context.Context, request *veclogv1.SetWriteStateRequest) (WriteState, error) {
+	current, err := c.DescribeCollection(ctx, request.Collection)
+	if err != nil {
+		return WriteState{}, err
+	}
+	for request.ExpectedId = current.ID; ; {
+		previous := current.WriteState
+		request.ExpectedEpoch = &previous.Epoch
+		state, err := c.SetWriteState(ctx, request)
+		if !errors.Is(err, ErrConflict) {
+			return state, err
+		}
+		// The restart of a standby's mirror changes only the epoch, and must not make a failover fail.
+		var describeErr error
+		current, describeErr = c.DescribeCollection(ctx, request.Collection)
+		if next := current.WriteState; describeErr != nil || next.Epoch == previous.Epoch || next.Mode != previous.Mode {
+			return state, err
+		}
+	}
 }
 
 // CreateStandby is CreateCollection for `veclog mirror`. A new collection refuses every write until a SetWriteState call.
@@ -59,6 +86,17 @@ func (c *Client) RecordMirrorCheckpoint(ctx context.Context, request *veclogv1.R
 	return invokeMethod(ctx, c, veclogv1.VeclogClient.RecordMirrorCheckpoint, request)
 }
 
+// CompleteSwitch is the call with which `veclog mirror --switch-alias` promotes its target. Applications do not need it.
+func (c *Client) CompleteSwitch(ctx context.Context, request *veclogv1.CompleteSwitchRequest) (*veclogv1.CompleteSwitchResponse, error) {
+	if request.ValidateOnly {
+		return invokeMethod(ctx, c, veclogv1.VeclogClient.CompleteSwitch, request)
+	}
+	return invokeChange(ctx, c, veclogv1.VeclogClient.CompleteSwitch, request)
+}
+
 func decodeWriteState(state *veclogv1.WriteState) WriteState {
-	return WriteState{Mode: WriteMode(state.GetMode()), Epoch: state.GetEpoch(), Peer: state.GetPeer(), PeerID: state.GetPeerId(), IsPending: state.GetIsPending()}
+	return WriteState{
+		Mode: WriteMode(state.GetMode()), Epoch: state.GetEpoch(), Peer: state.GetPeer(), PeerID: state.GetPeerId(),
+		IsPending: state.GetIsPending(), IsSwitching: state.GetIsSwitching(), IsMirrorStopped: state.GetIsMirrorStopped(),
+	}
 }

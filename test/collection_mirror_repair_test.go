@@ -91,17 +91,17 @@ func TestMirrorKilledBeforeItsFirstCursorMissesNoDelete(t *testing.T) {
 	require.Empty(t, getRows(t, c.Client, "target", "deleted"))
 }
 
-func TestSwitchThatAnotherMirrorSupersedesReopensTheSource(t *testing.T) {
+func TestMirrorThatStartsDuringASwitchWaitsForItsFailure(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, smallClusterConfig)
 	createMirrorSource(t, c.Client, "source")
 	proxy := startCallGate(t, c)
 	proxy.holdNextCall(func(request any) bool {
-		change, isChange := request.(*veclogv1.SetWriteStateRequest)
-		return isChange && change.Mode == string(client.Retired)
+		commit, isCommit := request.(*veclogv1.CompleteSwitchRequest)
+		return isCommit && !commit.ValidateOnly
 	})
-	switching := startMirrorAt(t, proxy.address, "source", "target", "--target-address", joinAddresses(c), "--switch-alias", "photos", "--fence-timeout", "10s")
-	harness.WaitUntil(t, "the switch reaches the retirement or its timeout", func() bool { return len(proxy.held) > 0 || switching.hasExited() })
+	switching := startMirrorAt(t, proxy.address, "source", "target", "--switch-alias", "photos", "--fence-timeout", "10s")
+	harness.WaitUntil(t, "the switch reaches its commit or its timeout", func() bool { return len(proxy.held) > 0 || switching.hasExited() })
 	follower := startMirror(t, c, "source", "target")
 	require.Error(t, switching.waitForExit())
 	require.Equal(t, client.Writable, describeCollection(t, c.Client, "source").WriteState.Mode)

@@ -117,7 +117,7 @@ func TestMirrorRefusesToOverwriteOtherData(t *testing.T) {
 		"no_retention new":                      "tombstone_retention",
 		"source no_retention":                   "tombstone_retention",
 		"source source":                         "are the same collection",
-		"source written":                        "has 1 rows and is not a standby",
+		"source written":                        "has rows and is not a standby",
 		"source standby":                        `is a standby of "other"`,
 		"source wider":                          "dimension 3, expected 2",
 		"source other_alias":                    "is an alias",
@@ -177,7 +177,7 @@ func TestMirrorReadsOnlyStrongly(t *testing.T) {
 	require.NoError(t, mirror.waitForExit())
 }
 
-func TestMirrorFollowsASourceWithANewID(t *testing.T) {
+func TestMirrorCopiesASourceWithANewIDOnlyAfterADemotion(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, smallClusterConfig)
 	createMirrorSource(t, c.Client, "source")
@@ -186,7 +186,9 @@ func TestMirrorFollowsASourceWithANewID(t *testing.T) {
 	mirror := startMirror(t, c, "source", "target", "--target-address", proxy.address)
 	mirror.waitUntilCaughtUp()
 	require.NoError(t, c.Client.DropCollection(t.Context(), "source"))
-	mirror.waitForOutput("waiting for the source")
+	require.ErrorContains(t, mirror.waitForExit(), "the target keeps its rows")
+	createMirrorSource(t, c.Client, "source")
+	require.ErrorContains(t, startMirror(t, c, "source", "target").waitForExit(), "veclog collection demote")
 	require.Len(t, scanRowsByKey(t, c.Client, "target"), 2501)
 
 	// The first read of the target shows extra keys, three of which the mirror then copies before it receives that response.
@@ -194,7 +196,8 @@ func TestMirrorFollowsASourceWithANewID(t *testing.T) {
 		_, isChanges := request.(*veclogv1.ChangesRequest)
 		return isChanges
 	})
-	createMirrorSource(t, c.Client, "source")
+	requireCommand(t, c, "collection", "demote", "target")
+	mirror = startMirror(t, c, "source", "target", "--target-address", proxy.address)
 	proxy.waitForHeldCall()
 	keys := []string{"old-0", "old-1"}
 	insertRows(t, c.Client, "source", client.Row{Key: keys[0], Vector: []float32{3, 3}}, client.Row{Key: "both", Vector: []float32{2, 2}, Version: 2})

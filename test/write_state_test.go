@@ -7,10 +7,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
@@ -18,9 +20,22 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-func setWriteMode(t *testing.T, c *client.Client, name string, mode client.WriteMode, successor client.Collection) {
-	_, err := c.SetWriteState(harness.NewContext(t), &veclogv1.SetWriteStateRequest{Collection: name, Mode: string(mode), Peer: successor.Name, PeerId: successor.ID})
+// setWriteMode makes one step of a switch or a mirror, and returns the new description.
+func setWriteMode(t *testing.T, c *client.Client, name string, mode client.WriteMode, peer client.Collection) client.Collection {
+	_, err := c.SetWriteState(harness.NewContext(t), &veclogv1.SetWriteStateRequest{
+		Collection: name, ExpectedEpoch: new(describeCollection(t, c, name).WriteState.Epoch), Mode: string(mode), Peer: peer.Name, PeerId: peer.ID,
+		FenceTimeout: durationpb.New(time.Hour),
+	})
 	require.NoError(t, err)
+	return describeCollection(t, c, name)
+}
+
+func buildSwitchRequest(source, target client.Collection, alias string) *veclogv1.CompleteSwitchRequest {
+	state := &veclogv1.WriteState{Mode: string(source.WriteState.Mode), Epoch: source.WriteState.Epoch, PeerId: source.WriteState.PeerID}
+	return &veclogv1.CompleteSwitchRequest{
+		Collection: target.Name, ExpectedId: target.ID, ExpectedEpoch: target.WriteState.Epoch, Alias: alias,
+		Source: &veclogv1.Collection{Name: source.Name, Id: source.ID, WriteState: state},
+	}
 }
 
 // requireWritesRefused requires that each kind of write fails with code. The collection must have the key "a".
@@ -57,7 +72,8 @@ func TestRetryKeepsItsOutcomeInEveryStepOfASwitch(t *testing.T) {
 	}
 	first := resend()
 
-	setWriteMode(t, c.Client, "v1", client.Fenced, successor)
+	successor = setWriteMode(t, c.Client, "v2", client.Standby, source)
+	source = setWriteMode(t, c.Client, "v1", client.Fenced, successor)
 	requireProblem := func(expected string) {
 		report, err := c.Client.GetStatus(ctx)
 		require.NoError(t, err)
@@ -68,18 +84,11 @@ func TestRetryKeepsItsOutcomeInEveryStepOfASwitch(t *testing.T) {
 	require.Equal(t, first.ShardPositions, resend().ShardPositions)
 	requireWritesRefused(t, c.Client, "photos", codes.Unavailable)
 
-	setWriteMode(t, c.Client, "v1", client.Retired, successor)
-	require.Equal(t, first.ShardPositions, resend().ShardPositions)
-	requireWritesRefused(t, c.Client, "photos", codes.Unavailable)
-	requireWritesRefused(t, c.Client, "v1", codes.FailedPrecondition)
-
-	setWriteMode(t, c.Client, "v2", client.Standby, source)
-	requireProblem("its successor v2 is not promoted")
-
-	_, err := c.Client.SetWriteState(ctx, &veclogv1.SetWriteStateRequest{Collection: "v2", Mode: string(client.Writable), SwitchAlias: "photos"})
+	_, err := c.Client.CompleteSwitch(ctx, buildSwitchRequest(source, successor, "photos"))
 	require.NoError(t, err)
 	require.Equal(t, first.ShardPositions, resend().ShardPositions)
 	requireWritesRefused(t, c.Client, "photos", codes.NotFound, pinned)
+	requireWritesRefused(t, c.Client, "v1", codes.FailedPrecondition)
 	require.Len(t, scanRowsByKey(t, c.Client, "v1"), 21)
 	require.Empty(t, scanRowsByKey(t, c.Client, "v2"))
 
@@ -99,7 +108,7 @@ func TestDeleteByFilterContinuesOnTheSuccessor(t *testing.T) {
 		insertRows(t, c.Client, name, buildNumberedRows("key-", 2)...)
 	}
 	setAlias(t, c.Client, "photos", "v1")
-	setWriteMode(t, c.Client, "v1", client.Retired, successor)
+	setWriteMode(t, c.Client, "v1", client.Fenced, successor)
 	switchAlias := sync.OnceFunc(func() { setAlias(t, c.Client, "photos", "v2") })
 	result, err := c.Client.DeleteByFilter(ctx, "photos", `key == "key-0"`, client.WithFailureObserver(func(*client.Error) { switchAlias() }))
 	require.NoError(t, err)
@@ -110,6 +119,8 @@ func TestDeleteByFilterContinuesOnTheSuccessor(t *testing.T) {
 func TestNewStandbyAcceptsNoWriteBeforeItsFence(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, smallClusterConfig)
+	// From feature version 6 on, the cluster commits the fence by itself.
+	holdEmptyClusterAtVersion(t, c, feature.Version5)
 	schema := createMirrorSource(t, c.Client, "source")
 	schema.Name = "standby"
 	_, err := c.Client.CreateStandby(t.Context(), schema)
@@ -156,12 +167,14 @@ func TestWriteStateOverHTTP(t *testing.T) {
 func TestCopiesOfAFencedCollectionAreWritable(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, smallClusterConfig)
-	source := createMirrorSource(t, c.Client, "source")
+	createMirrorSource(t, c.Client, "source")
 	insertRows(t, c.Client, "source", client.Row{Key: "a", Vector: []float32{1, 1}, Version: 3})
 	expected, backupURL := scanRowsByKey(t, c.Client, "source"), "file://"+t.TempDir()
 	require.NoError(t, startMirror(t, c, "source", "standby", "--until-caught-up").waitForExit())
 	requireWritesRefused(t, c.Client, "standby", codes.FailedPrecondition)
-	setWriteMode(t, c.Client, "source", client.Retired, source)
+	for _, mode := range []client.WriteMode{client.Fenced, client.Retired} {
+		setWriteMode(t, c.Client, "source", mode, client.Collection{Name: "remote", ID: "0123456789abcdef"})
+	}
 	runCommand := func(arguments ...string) {
 		_, err := c.RunCommand(arguments...)
 		require.NoError(t, err, arguments)

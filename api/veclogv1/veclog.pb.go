@@ -36,9 +36,13 @@ type WriteState struct {
 	Peer   string `protobuf:"bytes,3,opt,name=peer,proto3" json:"peer,omitempty"`
 	PeerId string `protobuf:"bytes,4,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
 	// The call that has set mode is running or has failed, so some shards may still have the previous mode.
-	IsPending     bool `protobuf:"varint,5,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPending bool `protobuf:"varint,5,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// A standby's mirror is going to switch to it, or a retired collection's successor is not known to be promoted.
+	IsSwitching bool `protobuf:"varint,6,opt,name=is_switching,json=isSwitching,proto3" json:"is_switching,omitempty"`
+	// A standby's mirror has copied nothing for 30 s.
+	IsMirrorStopped bool `protobuf:"varint,7,opt,name=is_mirror_stopped,json=isMirrorStopped,proto3" json:"is_mirror_stopped,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WriteState) Reset() {
@@ -106,6 +110,20 @@ func (x *WriteState) GetIsPending() bool {
 	return false
 }
 
+func (x *WriteState) GetIsSwitching() bool {
+	if x != nil {
+		return x.IsSwitching
+	}
+	return false
+}
+
+func (x *WriteState) GetIsMirrorStopped() bool {
+	if x != nil {
+		return x.IsMirrorStopped
+	}
+	return false
+}
+
 type SetWriteStateRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -125,8 +143,17 @@ type SetWriteStateRequest struct {
 	// With "standby": the Producer.id of its only writer, which is "\xffmirror\xff" and 8 random bytes. The versions of
 	// that producer's rows are stored without a comparison.
 	MirrorProducerId []byte `protobuf:"bytes,9,opt,name=mirror_producer_id,json=mirrorProducerId,proto3" json:"mirror_producer_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With "standby" and peer_id: that collection's write_state and predecessor_ids, as described after expected_epoch was read.
+	// A standby follows only its recorded source or a successor of that, until it is demoted without a peer.
+	Source *Collection `protobuf:"bytes,10,opt,name=source,proto3" json:"source,omitempty"`
+	// With source: the collection has rows at expected_epoch.
+	HasRows bool `protobuf:"varint,11,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"`
+	// With "standby" or "retired", as in WriteState.
+	IsSwitching bool `protobuf:"varint,12,opt,name=is_switching,json=isSwitching,proto3" json:"is_switching,omitempty"`
+	// With "fenced": the cluster makes the collection writable again after this time; default 20 s.
+	FenceTimeout  *durationpb.Duration `protobuf:"bytes,13,opt,name=fence_timeout,json=fenceTimeout,proto3" json:"fence_timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetWriteStateRequest) Reset() {
@@ -222,6 +249,168 @@ func (x *SetWriteStateRequest) GetMirrorProducerId() []byte {
 	return nil
 }
 
+func (x *SetWriteStateRequest) GetSource() *Collection {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *SetWriteStateRequest) GetHasRows() bool {
+	if x != nil {
+		return x.HasRows
+	}
+	return false
+}
+
+func (x *SetWriteStateRequest) GetIsSwitching() bool {
+	if x != nil {
+		return x.IsSwitching
+	}
+	return false
+}
+
+func (x *SetWriteStateRequest) GetFenceTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.FenceTimeout
+	}
+	return nil
+}
+
+type CompleteSwitchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The target, which must be a standby of source, or already promoted.
+	Collection    string `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	ExpectedId    string `protobuf:"bytes,2,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	ExpectedEpoch uint64 `protobuf:"varint,3,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
+	// Its name, id, write_state and predecessor_ids. In this cluster it must still have that epoch, and be fenced or retired.
+	// In another cluster it must be retired.
+	Source *Collection `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	// Is set to the target. If the source has aliases in this cluster, it must be one of them.
+	Alias string `protobuf:"bytes,5,opt,name=alias,proto3" json:"alias,omitempty"`
+	// Changes nothing, and checks everything but the write states.
+	ValidateOnly  bool `protobuf:"varint,6,opt,name=validate_only,json=validateOnly,proto3" json:"validate_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompleteSwitchRequest) Reset() {
+	*x = CompleteSwitchRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteSwitchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteSwitchRequest) ProtoMessage() {}
+
+func (x *CompleteSwitchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteSwitchRequest.ProtoReflect.Descriptor instead.
+func (*CompleteSwitchRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CompleteSwitchRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *CompleteSwitchRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
+func (x *CompleteSwitchRequest) GetExpectedEpoch() uint64 {
+	if x != nil {
+		return x.ExpectedEpoch
+	}
+	return 0
+}
+
+func (x *CompleteSwitchRequest) GetSource() *Collection {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *CompleteSwitchRequest) GetAlias() string {
+	if x != nil {
+		return x.Alias
+	}
+	return ""
+}
+
+func (x *CompleteSwitchRequest) GetValidateOnly() bool {
+	if x != nil {
+		return x.ValidateOnly
+	}
+	return false
+}
+
+type CompleteSwitchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The source is in this cluster.
+	IsSourceLocal bool `protobuf:"varint,1,opt,name=is_source_local,json=isSourceLocal,proto3" json:"is_source_local,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompleteSwitchResponse) Reset() {
+	*x = CompleteSwitchResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteSwitchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteSwitchResponse) ProtoMessage() {}
+
+func (x *CompleteSwitchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteSwitchResponse.ProtoReflect.Descriptor instead.
+func (*CompleteSwitchResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CompleteSwitchResponse) GetIsSourceLocal() bool {
+	if x != nil {
+		return x.IsSourceLocal
+	}
+	return false
+}
+
 type MirrorCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each part of the source's change feed, the cursor before which the target has every change.
@@ -234,7 +423,7 @@ type MirrorCheckpoint struct {
 
 func (x *MirrorCheckpoint) Reset() {
 	*x = MirrorCheckpoint{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +435,7 @@ func (x *MirrorCheckpoint) String() string {
 func (*MirrorCheckpoint) ProtoMessage() {}
 
 func (x *MirrorCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +448,7 @@ func (x *MirrorCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorCheckpoint.ProtoReflect.Descriptor instead.
 func (*MirrorCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{2}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MirrorCheckpoint) GetCursors() []string {
@@ -283,14 +472,16 @@ type RecordMirrorCheckpointRequest struct {
 	// Any other ID than that of the standby's mirror is a conflict.
 	MirrorProducerId []byte `protobuf:"bytes,3,opt,name=mirror_producer_id,json=mirrorProducerId,proto3" json:"mirror_producer_id,omitempty"`
 	// If it is absent, the call only reads.
-	Checkpoint    *MirrorCheckpoint `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint *MirrorCheckpoint `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// With checkpoint: some part of the source has yielded no page for 30 s.
+	IsStalled     bool `protobuf:"varint,5,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordMirrorCheckpointRequest) Reset() {
 	*x = RecordMirrorCheckpointRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +493,7 @@ func (x *RecordMirrorCheckpointRequest) String() string {
 func (*RecordMirrorCheckpointRequest) ProtoMessage() {}
 
 func (x *RecordMirrorCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +506,7 @@ func (x *RecordMirrorCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordMirrorCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*RecordMirrorCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{3}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecordMirrorCheckpointRequest) GetCollection() string {
@@ -346,6 +537,13 @@ func (x *RecordMirrorCheckpointRequest) GetCheckpoint() *MirrorCheckpoint {
 	return nil
 }
 
+func (x *RecordMirrorCheckpointRequest) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
 type Snapshot struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -366,7 +564,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +576,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +589,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{4}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Snapshot) GetCollection() string {
@@ -465,7 +663,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +675,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +688,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{5}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateSnapshotRequest) GetCollection() string {
@@ -533,7 +731,7 @@ type SnapshotSchedule struct {
 
 func (x *SnapshotSchedule) Reset() {
 	*x = SnapshotSchedule{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +743,7 @@ func (x *SnapshotSchedule) String() string {
 func (*SnapshotSchedule) ProtoMessage() {}
 
 func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +756,7 @@ func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSchedule.ProtoReflect.Descriptor instead.
 func (*SnapshotSchedule) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{6}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotSchedule) GetInterval() *durationpb.Duration {
@@ -585,7 +783,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +795,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +808,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{7}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListSnapshotsRequest) GetCollection() string {
@@ -631,7 +829,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +841,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +854,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{8}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -683,7 +881,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +893,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +906,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{9}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteSnapshotRequest) GetCollection() string {
@@ -733,7 +931,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +943,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +956,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{10}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{12}
 }
 
 type SetSnapshotScheduleRequest struct {
@@ -772,7 +970,7 @@ type SetSnapshotScheduleRequest struct {
 
 func (x *SetSnapshotScheduleRequest) Reset() {
 	*x = SetSnapshotScheduleRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +982,7 @@ func (x *SetSnapshotScheduleRequest) String() string {
 func (*SetSnapshotScheduleRequest) ProtoMessage() {}
 
 func (x *SetSnapshotScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +995,7 @@ func (x *SetSnapshotScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSnapshotScheduleRequest.ProtoReflect.Descriptor instead.
 func (*SetSnapshotScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{11}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetSnapshotScheduleRequest) GetCollection() string {
@@ -822,7 +1020,7 @@ type SetSnapshotScheduleResponse struct {
 
 func (x *SetSnapshotScheduleResponse) Reset() {
 	*x = SetSnapshotScheduleResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +1032,7 @@ func (x *SetSnapshotScheduleResponse) String() string {
 func (*SetSnapshotScheduleResponse) ProtoMessage() {}
 
 func (x *SetSnapshotScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1045,7 @@ func (x *SetSnapshotScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSnapshotScheduleResponse.ProtoReflect.Descriptor instead.
 func (*SetSnapshotScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{12}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{14}
 }
 
 type RestoreSnapshotRequest struct {
@@ -863,7 +1061,7 @@ type RestoreSnapshotRequest struct {
 
 func (x *RestoreSnapshotRequest) Reset() {
 	*x = RestoreSnapshotRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +1073,7 @@ func (x *RestoreSnapshotRequest) String() string {
 func (*RestoreSnapshotRequest) ProtoMessage() {}
 
 func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +1086,7 @@ func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{13}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreSnapshotRequest) GetCollection() string {
@@ -933,7 +1131,7 @@ type UndropCollectionRequest struct {
 
 func (x *UndropCollectionRequest) Reset() {
 	*x = UndropCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1143,7 @@ func (x *UndropCollectionRequest) String() string {
 func (*UndropCollectionRequest) ProtoMessage() {}
 
 func (x *UndropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1156,7 @@ func (x *UndropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*UndropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{14}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UndropCollectionRequest) GetName() string {
@@ -1002,7 +1200,7 @@ type RestoreProgress struct {
 
 func (x *RestoreProgress) Reset() {
 	*x = RestoreProgress{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1212,7 @@ func (x *RestoreProgress) String() string {
 func (*RestoreProgress) ProtoMessage() {}
 
 func (x *RestoreProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1225,7 @@ func (x *RestoreProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreProgress.ProtoReflect.Descriptor instead.
 func (*RestoreProgress) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{15}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RestoreProgress) GetCollection() *Collection {
@@ -1065,7 +1263,7 @@ type ReadSnapshotObjectRequest struct {
 
 func (x *ReadSnapshotObjectRequest) Reset() {
 	*x = ReadSnapshotObjectRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1275,7 @@ func (x *ReadSnapshotObjectRequest) String() string {
 func (*ReadSnapshotObjectRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1288,7 @@ func (x *ReadSnapshotObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotObjectRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotObjectRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadSnapshotObjectRequest) GetSnapshotId() uint64 {
@@ -1131,7 +1329,7 @@ type ReadSnapshotObjectResponse struct {
 
 func (x *ReadSnapshotObjectResponse) Reset() {
 	*x = ReadSnapshotObjectResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1341,7 @@ func (x *ReadSnapshotObjectResponse) String() string {
 func (*ReadSnapshotObjectResponse) ProtoMessage() {}
 
 func (x *ReadSnapshotObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1354,7 @@ func (x *ReadSnapshotObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotObjectResponse.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotObjectResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadSnapshotObjectResponse) GetData() []byte {
@@ -1186,7 +1384,7 @@ type RecordBackupTargetRequest struct {
 
 func (x *RecordBackupTargetRequest) Reset() {
 	*x = RecordBackupTargetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1396,7 @@ func (x *RecordBackupTargetRequest) String() string {
 func (*RecordBackupTargetRequest) ProtoMessage() {}
 
 func (x *RecordBackupTargetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1409,7 @@ func (x *RecordBackupTargetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupTargetRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupTargetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordBackupTargetRequest) GetLocation() string {
@@ -1237,7 +1435,7 @@ type RecordBackupTargetResponse struct {
 
 func (x *RecordBackupTargetResponse) Reset() {
 	*x = RecordBackupTargetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1447,7 @@ func (x *RecordBackupTargetResponse) String() string {
 func (*RecordBackupTargetResponse) ProtoMessage() {}
 
 func (x *RecordBackupTargetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1460,7 @@ func (x *RecordBackupTargetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupTargetResponse.ProtoReflect.Descriptor instead.
 func (*RecordBackupTargetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordBackupTargetResponse) GetWasRecorded() bool {
@@ -1281,7 +1479,7 @@ type GetRestoreStateRequest struct {
 
 func (x *GetRestoreStateRequest) Reset() {
 	*x = GetRestoreStateRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1491,7 @@ func (x *GetRestoreStateRequest) String() string {
 func (*GetRestoreStateRequest) ProtoMessage() {}
 
 func (x *GetRestoreStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1504,7 @@ func (x *GetRestoreStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreStateRequest.ProtoReflect.Descriptor instead.
 func (*GetRestoreStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRestoreStateRequest) GetName() string {
@@ -1330,7 +1528,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1540,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1553,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RestoreState) GetCompletedSource() string {
@@ -1393,7 +1591,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1603,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1616,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BeginRestoreRequest) GetSettings() []byte {
@@ -1452,7 +1650,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1662,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1675,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BeginRestoreResponse) GetCollectionId() uint64 {
@@ -1510,7 +1708,7 @@ type WriteRestoreObjectRequest struct {
 
 func (x *WriteRestoreObjectRequest) Reset() {
 	*x = WriteRestoreObjectRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1720,7 @@ func (x *WriteRestoreObjectRequest) String() string {
 func (*WriteRestoreObjectRequest) ProtoMessage() {}
 
 func (x *WriteRestoreObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1733,7 @@ func (x *WriteRestoreObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRestoreObjectRequest.ProtoReflect.Descriptor instead.
 func (*WriteRestoreObjectRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WriteRestoreObjectRequest) GetCollectionId() uint64 {
@@ -1581,7 +1779,7 @@ type WriteRestoreObjectResponse struct {
 
 func (x *WriteRestoreObjectResponse) Reset() {
 	*x = WriteRestoreObjectResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1791,7 @@ func (x *WriteRestoreObjectResponse) String() string {
 func (*WriteRestoreObjectResponse) ProtoMessage() {}
 
 func (x *WriteRestoreObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1804,7 @@ func (x *WriteRestoreObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRestoreObjectResponse.ProtoReflect.Descriptor instead.
 func (*WriteRestoreObjectResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
 }
 
 type CommitRestoreShardRequest struct {
@@ -1621,7 +1819,7 @@ type CommitRestoreShardRequest struct {
 
 func (x *CommitRestoreShardRequest) Reset() {
 	*x = CommitRestoreShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1831,7 @@ func (x *CommitRestoreShardRequest) String() string {
 func (*CommitRestoreShardRequest) ProtoMessage() {}
 
 func (x *CommitRestoreShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1844,7 @@ func (x *CommitRestoreShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRestoreShardRequest.ProtoReflect.Descriptor instead.
 func (*CommitRestoreShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CommitRestoreShardRequest) GetCollectionId() uint64 {
@@ -1678,7 +1876,7 @@ type CommitRestoreShardResponse struct {
 
 func (x *CommitRestoreShardResponse) Reset() {
 	*x = CommitRestoreShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1888,7 @@ func (x *CommitRestoreShardResponse) String() string {
 func (*CommitRestoreShardResponse) ProtoMessage() {}
 
 func (x *CommitRestoreShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1901,7 @@ func (x *CommitRestoreShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRestoreShardResponse.ProtoReflect.Descriptor instead.
 func (*CommitRestoreShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
 }
 
 type CompleteRestoreRequest struct {
@@ -1717,7 +1915,7 @@ type CompleteRestoreRequest struct {
 
 func (x *CompleteRestoreRequest) Reset() {
 	*x = CompleteRestoreRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1927,7 @@ func (x *CompleteRestoreRequest) String() string {
 func (*CompleteRestoreRequest) ProtoMessage() {}
 
 func (x *CompleteRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1940,7 @@ func (x *CompleteRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRestoreRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CompleteRestoreRequest) GetCollectionId() uint64 {
@@ -1767,7 +1965,7 @@ type CompleteRestoreResponse struct {
 
 func (x *CompleteRestoreResponse) Reset() {
 	*x = CompleteRestoreResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1977,7 @@ func (x *CompleteRestoreResponse) String() string {
 func (*CompleteRestoreResponse) ProtoMessage() {}
 
 func (x *CompleteRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1990,7 @@ func (x *CompleteRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRestoreResponse.ProtoReflect.Descriptor instead.
 func (*CompleteRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
 }
 
 // ImportRecord describes an import that runs or was interrupted, in up to 1 KiB.
@@ -1809,7 +2007,7 @@ type ImportRecord struct {
 
 func (x *ImportRecord) Reset() {
 	*x = ImportRecord{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +2019,7 @@ func (x *ImportRecord) String() string {
 func (*ImportRecord) ProtoMessage() {}
 
 func (x *ImportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +2032,7 @@ func (x *ImportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRecord.ProtoReflect.Descriptor instead.
 func (*ImportRecord) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ImportRecord) GetProducerId() []byte {
@@ -1874,7 +2072,7 @@ type RecordImportRequest struct {
 
 func (x *RecordImportRequest) Reset() {
 	*x = RecordImportRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2084,7 @@ func (x *RecordImportRequest) String() string {
 func (*RecordImportRequest) ProtoMessage() {}
 
 func (x *RecordImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2097,7 @@ func (x *RecordImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImportRequest.ProtoReflect.Descriptor instead.
 func (*RecordImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecordImportRequest) GetCollection() string {
@@ -1948,7 +2146,7 @@ type RecordImportResponse struct {
 
 func (x *RecordImportResponse) Reset() {
 	*x = RecordImportResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2158,7 @@ func (x *RecordImportResponse) String() string {
 func (*RecordImportResponse) ProtoMessage() {}
 
 func (x *RecordImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2171,7 @@ func (x *RecordImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordImportResponse.ProtoReflect.Descriptor instead.
 func (*RecordImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecordImportResponse) GetRevision() int64 {
@@ -2012,7 +2210,7 @@ type ImportRun struct {
 
 func (x *ImportRun) Reset() {
 	*x = ImportRun{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2222,7 @@ func (x *ImportRun) String() string {
 func (*ImportRun) ProtoMessage() {}
 
 func (x *ImportRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2235,7 @@ func (x *ImportRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRun.ProtoReflect.Descriptor instead.
 func (*ImportRun) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ImportRun) GetId() uint64 {
@@ -2073,7 +2271,7 @@ type ImportHistory struct {
 
 func (x *ImportHistory) Reset() {
 	*x = ImportHistory{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2283,7 @@ func (x *ImportHistory) String() string {
 func (*ImportHistory) ProtoMessage() {}
 
 func (x *ImportHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2296,7 @@ func (x *ImportHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHistory.ProtoReflect.Descriptor instead.
 func (*ImportHistory) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ImportHistory) GetRuns() []*ImportRun {
@@ -2120,7 +2318,7 @@ type GetImportHistoryRequest struct {
 
 func (x *GetImportHistoryRequest) Reset() {
 	*x = GetImportHistoryRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2330,7 @@ func (x *GetImportHistoryRequest) String() string {
 func (*GetImportHistoryRequest) ProtoMessage() {}
 
 func (x *GetImportHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2343,7 @@ func (x *GetImportHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetImportHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetImportHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetImportHistoryRequest) GetCollection() string {
@@ -2184,7 +2382,7 @@ type UpdateImportHistoryRequest struct {
 
 func (x *UpdateImportHistoryRequest) Reset() {
 	*x = UpdateImportHistoryRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2394,7 @@ func (x *UpdateImportHistoryRequest) String() string {
 func (*UpdateImportHistoryRequest) ProtoMessage() {}
 
 func (x *UpdateImportHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2407,7 @@ func (x *UpdateImportHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateImportHistoryRequest.ProtoReflect.Descriptor instead.
 func (*UpdateImportHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UpdateImportHistoryRequest) GetCollection() string {
@@ -2277,7 +2475,7 @@ type UpdateImportHistoryResponse struct {
 
 func (x *UpdateImportHistoryResponse) Reset() {
 	*x = UpdateImportHistoryResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2487,7 @@ func (x *UpdateImportHistoryResponse) String() string {
 func (*UpdateImportHistoryResponse) ProtoMessage() {}
 
 func (x *UpdateImportHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2500,7 @@ func (x *UpdateImportHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateImportHistoryResponse.ProtoReflect.Descriptor instead.
 func (*UpdateImportHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
 }
 
 type DrainNodeRequest struct {
@@ -2322,7 +2520,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2532,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2545,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -2388,7 +2586,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2598,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2611,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DrainNodeResponse) GetRemainingCount() uint32 {
@@ -2438,6 +2636,8 @@ type Collection struct {
 	// Empty if the collection accepts any attributes.
 	AttributeTypes map[string]string `protobuf:"bytes,13,rep,name=attribute_types,json=attributeTypes,proto3" json:"attribute_types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	WriteState     *WriteState       `protobuf:"bytes,30,opt,name=write_state,json=writeState,proto3" json:"write_state,omitempty"`
+	// The IDs of the last 64 collections, in any cluster, whose rows this one has received through switches, oldest first.
+	PredecessorIds []string `protobuf:"bytes,31,rep,name=predecessor_ids,json=predecessorIds,proto3" json:"predecessor_ids,omitempty"`
 	// Absent if the collection retains no tombstones.
 	TombstoneRetention *durationpb.Duration `protobuf:"bytes,20,opt,name=tombstone_retention,json=tombstoneRetention,proto3" json:"tombstone_retention,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -2446,7 +2646,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2658,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2671,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Collection) GetName() string {
@@ -2544,6 +2744,13 @@ func (x *Collection) GetWriteState() *WriteState {
 	return nil
 }
 
+func (x *Collection) GetPredecessorIds() []string {
+	if x != nil {
+		return x.PredecessorIds
+	}
+	return nil
+}
+
 func (x *Collection) GetTombstoneRetention() *durationpb.Duration {
 	if x != nil {
 		return x.TombstoneRetention
@@ -2580,7 +2787,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2799,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2812,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -2691,7 +2898,7 @@ type SetTombstoneRetentionRequest struct {
 
 func (x *SetTombstoneRetentionRequest) Reset() {
 	*x = SetTombstoneRetentionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2910,7 @@ func (x *SetTombstoneRetentionRequest) String() string {
 func (*SetTombstoneRetentionRequest) ProtoMessage() {}
 
 func (x *SetTombstoneRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2923,7 @@ func (x *SetTombstoneRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTombstoneRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetTombstoneRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetTombstoneRetentionRequest) GetCollection() string {
@@ -2748,7 +2955,7 @@ type ListCollectionsRequest struct {
 
 func (x *ListCollectionsRequest) Reset() {
 	*x = ListCollectionsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2967,7 @@ func (x *ListCollectionsRequest) String() string {
 func (*ListCollectionsRequest) ProtoMessage() {}
 
 func (x *ListCollectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2980,7 @@ func (x *ListCollectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListCollectionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
 }
 
 type ListCollectionsResponse struct {
@@ -2785,7 +2992,7 @@ type ListCollectionsResponse struct {
 
 func (x *ListCollectionsResponse) Reset() {
 	*x = ListCollectionsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +3004,7 @@ func (x *ListCollectionsResponse) String() string {
 func (*ListCollectionsResponse) ProtoMessage() {}
 
 func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +3017,7 @@ func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListCollectionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListCollectionsResponse) GetCollections() []*Collection {
@@ -2833,7 +3040,7 @@ type DescribeCollectionRequest struct {
 
 func (x *DescribeCollectionRequest) Reset() {
 	*x = DescribeCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +3052,7 @@ func (x *DescribeCollectionRequest) String() string {
 func (*DescribeCollectionRequest) ProtoMessage() {}
 
 func (x *DescribeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +3065,7 @@ func (x *DescribeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DescribeCollectionRequest) GetName() string {
@@ -2899,7 +3106,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3118,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3131,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -2963,7 +3170,7 @@ type DropCollectionResponse struct {
 
 func (x *DropCollectionResponse) Reset() {
 	*x = DropCollectionResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3182,7 @@ func (x *DropCollectionResponse) String() string {
 func (*DropCollectionResponse) ProtoMessage() {}
 
 func (x *DropCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3195,7 @@ func (x *DropCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionResponse.ProtoReflect.Descriptor instead.
 func (*DropCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
 }
 
 type BeginCallRequest struct {
@@ -2999,7 +3206,7 @@ type BeginCallRequest struct {
 
 func (x *BeginCallRequest) Reset() {
 	*x = BeginCallRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3218,7 @@ func (x *BeginCallRequest) String() string {
 func (*BeginCallRequest) ProtoMessage() {}
 
 func (x *BeginCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3231,7 @@ func (x *BeginCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginCallRequest.ProtoReflect.Descriptor instead.
 func (*BeginCallRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
 }
 
 type BeginCallResponse struct {
@@ -3036,7 +3243,7 @@ type BeginCallResponse struct {
 
 func (x *BeginCallResponse) Reset() {
 	*x = BeginCallResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3255,7 @@ func (x *BeginCallResponse) String() string {
 func (*BeginCallResponse) ProtoMessage() {}
 
 func (x *BeginCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3268,7 @@ func (x *BeginCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginCallResponse.ProtoReflect.Descriptor instead.
 func (*BeginCallResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BeginCallResponse) GetCallId() string {
@@ -3096,7 +3303,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3315,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3328,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Index) GetState() string {
@@ -3196,7 +3403,7 @@ type RecallMeasurement struct {
 
 func (x *RecallMeasurement) Reset() {
 	*x = RecallMeasurement{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3415,7 @@ func (x *RecallMeasurement) String() string {
 func (*RecallMeasurement) ProtoMessage() {}
 
 func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3428,7 @@ func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMeasurement.ProtoReflect.Descriptor instead.
 func (*RecallMeasurement) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RecallMeasurement) GetRecall() float64 {
@@ -3265,7 +3472,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3484,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3497,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CreateIndexRequest) GetCollection() string {
@@ -3323,7 +3530,7 @@ type DescribeIndexRequest struct {
 
 func (x *DescribeIndexRequest) Reset() {
 	*x = DescribeIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3542,7 @@ func (x *DescribeIndexRequest) String() string {
 func (*DescribeIndexRequest) ProtoMessage() {}
 
 func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3555,7 @@ func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeIndexRequest.ProtoReflect.Descriptor instead.
 func (*DescribeIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DescribeIndexRequest) GetCollection() string {
@@ -3370,7 +3577,7 @@ type Alias struct {
 
 func (x *Alias) Reset() {
 	*x = Alias{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3589,7 @@ func (x *Alias) String() string {
 func (*Alias) ProtoMessage() {}
 
 func (x *Alias) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3602,7 @@ func (x *Alias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alias.ProtoReflect.Descriptor instead.
 func (*Alias) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Alias) GetAlias() string {
@@ -3431,7 +3638,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3650,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3663,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -3488,7 +3695,7 @@ type ListAliasesRequest struct {
 
 func (x *ListAliasesRequest) Reset() {
 	*x = ListAliasesRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3707,7 @@ func (x *ListAliasesRequest) String() string {
 func (*ListAliasesRequest) ProtoMessage() {}
 
 func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3720,7 @@ func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAliasesRequest.ProtoReflect.Descriptor instead.
 func (*ListAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
 }
 
 type ListAliasesResponse struct {
@@ -3525,7 +3732,7 @@ type ListAliasesResponse struct {
 
 func (x *ListAliasesResponse) Reset() {
 	*x = ListAliasesResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3744,7 @@ func (x *ListAliasesResponse) String() string {
 func (*ListAliasesResponse) ProtoMessage() {}
 
 func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3757,7 @@ func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAliasesResponse.ProtoReflect.Descriptor instead.
 func (*ListAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListAliasesResponse) GetAliases() []*Alias {
@@ -3569,7 +3776,7 @@ type DeleteAliasRequest struct {
 
 func (x *DeleteAliasRequest) Reset() {
 	*x = DeleteAliasRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3788,7 @@ func (x *DeleteAliasRequest) String() string {
 func (*DeleteAliasRequest) ProtoMessage() {}
 
 func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3801,7 @@ func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAliasRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAliasRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DeleteAliasRequest) GetAlias() string {
@@ -3612,7 +3819,7 @@ type DeleteAliasResponse struct {
 
 func (x *DeleteAliasResponse) Reset() {
 	*x = DeleteAliasResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3831,7 @@ func (x *DeleteAliasResponse) String() string {
 func (*DeleteAliasResponse) ProtoMessage() {}
 
 func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3844,7 @@ func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAliasResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAliasResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
 }
 
 type DropIndexRequest struct {
@@ -3651,7 +3858,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3870,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3883,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DropIndexRequest) GetCollection() string {
@@ -3701,7 +3908,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3713,7 +3920,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3726,7 +3933,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
 }
 
 type TextIndex struct {
@@ -3746,7 +3953,7 @@ type TextIndex struct {
 
 func (x *TextIndex) Reset() {
 	*x = TextIndex{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3965,7 @@ func (x *TextIndex) String() string {
 func (*TextIndex) ProtoMessage() {}
 
 func (x *TextIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3978,7 @@ func (x *TextIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextIndex.ProtoReflect.Descriptor instead.
 func (*TextIndex) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *TextIndex) GetState() string {
@@ -3824,7 +4031,7 @@ type CreateTextIndexRequest struct {
 
 func (x *CreateTextIndexRequest) Reset() {
 	*x = CreateTextIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3836,7 +4043,7 @@ func (x *CreateTextIndexRequest) String() string {
 func (*CreateTextIndexRequest) ProtoMessage() {}
 
 func (x *CreateTextIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3849,7 +4056,7 @@ func (x *CreateTextIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTextIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateTextIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *CreateTextIndexRequest) GetCollection() string {
@@ -3889,7 +4096,7 @@ type DescribeTextIndexRequest struct {
 
 func (x *DescribeTextIndexRequest) Reset() {
 	*x = DescribeTextIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +4108,7 @@ func (x *DescribeTextIndexRequest) String() string {
 func (*DescribeTextIndexRequest) ProtoMessage() {}
 
 func (x *DescribeTextIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +4121,7 @@ func (x *DescribeTextIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTextIndexRequest.ProtoReflect.Descriptor instead.
 func (*DescribeTextIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DescribeTextIndexRequest) GetCollection() string {
@@ -3935,7 +4142,7 @@ type DropTextIndexRequest struct {
 
 func (x *DropTextIndexRequest) Reset() {
 	*x = DropTextIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4154,7 @@ func (x *DropTextIndexRequest) String() string {
 func (*DropTextIndexRequest) ProtoMessage() {}
 
 func (x *DropTextIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4167,7 @@ func (x *DropTextIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTextIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropTextIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *DropTextIndexRequest) GetCollection() string {
@@ -3985,7 +4192,7 @@ type DropTextIndexResponse struct {
 
 func (x *DropTextIndexResponse) Reset() {
 	*x = DropTextIndexResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3997,7 +4204,7 @@ func (x *DropTextIndexResponse) String() string {
 func (*DropTextIndexResponse) ProtoMessage() {}
 
 func (x *DropTextIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4010,7 +4217,7 @@ func (x *DropTextIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTextIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropTextIndexResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
 }
 
 type Row struct {
@@ -4037,7 +4244,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4256,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4269,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Row) GetKey() string {
@@ -4135,7 +4342,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4147,7 +4354,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4160,7 +4367,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Producer) GetId() []byte {
@@ -4208,7 +4415,7 @@ type GetWriteTicketRequest struct {
 
 func (x *GetWriteTicketRequest) Reset() {
 	*x = GetWriteTicketRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4220,7 +4427,7 @@ func (x *GetWriteTicketRequest) String() string {
 func (*GetWriteTicketRequest) ProtoMessage() {}
 
 func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4233,7 +4440,7 @@ func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetWriteTicketRequest) GetCollection() string {
@@ -4252,7 +4459,7 @@ type GetWriteTicketResponse struct {
 
 func (x *GetWriteTicketResponse) Reset() {
 	*x = GetWriteTicketResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4471,7 @@ func (x *GetWriteTicketResponse) String() string {
 func (*GetWriteTicketResponse) ProtoMessage() {}
 
 func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4484,7 @@ func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketResponse.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetWriteTicketResponse) GetWriteTicket() *WriteTicket {
@@ -4303,7 +4510,7 @@ type WriteTicket struct {
 
 func (x *WriteTicket) Reset() {
 	*x = WriteTicket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4522,7 @@ func (x *WriteTicket) String() string {
 func (*WriteTicket) ProtoMessage() {}
 
 func (x *WriteTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4535,7 @@ func (x *WriteTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteTicket.ProtoReflect.Descriptor instead.
 func (*WriteTicket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *WriteTicket) GetValue() []byte {
@@ -4368,7 +4575,7 @@ type CloseProducerRequest struct {
 
 func (x *CloseProducerRequest) Reset() {
 	*x = CloseProducerRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4587,7 @@ func (x *CloseProducerRequest) String() string {
 func (*CloseProducerRequest) ProtoMessage() {}
 
 func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4600,7 @@ func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerRequest.ProtoReflect.Descriptor instead.
 func (*CloseProducerRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *CloseProducerRequest) GetCollection() string {
@@ -4432,7 +4639,7 @@ type CloseProducerResponse struct {
 
 func (x *CloseProducerResponse) Reset() {
 	*x = CloseProducerResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4651,7 @@ func (x *CloseProducerResponse) String() string {
 func (*CloseProducerResponse) ProtoMessage() {}
 
 func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4664,7 @@ func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerResponse.ProtoReflect.Descriptor instead.
 func (*CloseProducerResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
 }
 
 type InsertRequest struct {
@@ -4488,7 +4695,7 @@ type InsertRequest struct {
 
 func (x *InsertRequest) Reset() {
 	*x = InsertRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4500,7 +4707,7 @@ func (x *InsertRequest) String() string {
 func (*InsertRequest) ProtoMessage() {}
 
 func (x *InsertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4513,7 +4720,7 @@ func (x *InsertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertRequest.ProtoReflect.Descriptor instead.
 func (*InsertRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *InsertRequest) GetCollection() string {
@@ -4604,7 +4811,7 @@ type RowUpdate struct {
 
 func (x *RowUpdate) Reset() {
 	*x = RowUpdate{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4616,7 +4823,7 @@ func (x *RowUpdate) String() string {
 func (*RowUpdate) ProtoMessage() {}
 
 func (x *RowUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4629,7 +4836,7 @@ func (x *RowUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowUpdate.ProtoReflect.Descriptor instead.
 func (*RowUpdate) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *RowUpdate) GetKey() string {
@@ -4688,7 +4895,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4700,7 +4907,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4713,7 +4920,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *UpdateRequest) GetCollection() string {
@@ -4791,7 +4998,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4803,7 +5010,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4816,7 +5023,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -4892,7 +5099,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4904,7 +5111,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +5124,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -4950,7 +5157,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5169,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5182,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -5016,7 +5223,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5028,7 +5235,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5041,7 +5248,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
@@ -5067,7 +5274,7 @@ type StreamedWrite struct {
 
 func (x *StreamedWrite) Reset() {
 	*x = StreamedWrite{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5079,7 +5286,7 @@ func (x *StreamedWrite) String() string {
 func (*StreamedWrite) ProtoMessage() {}
 
 func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5092,7 +5299,7 @@ func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
 func (*StreamedWrite) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *StreamedWrite) GetId() uint64 {
@@ -5142,7 +5349,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5154,7 +5361,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5167,7 +5374,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *WriteStreamResponse) GetResults() []*StreamedResult {
@@ -5199,7 +5406,7 @@ type StreamedResult struct {
 
 func (x *StreamedResult) Reset() {
 	*x = StreamedResult{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5211,7 +5418,7 @@ func (x *StreamedResult) String() string {
 func (*StreamedResult) ProtoMessage() {}
 
 func (x *StreamedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5224,7 +5431,7 @@ func (x *StreamedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
 func (*StreamedResult) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *StreamedResult) GetId() uint64 {
@@ -5318,7 +5525,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5537,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5550,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -5528,7 +5735,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5540,7 +5747,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5553,7 +5760,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Hit) GetKey() string {
@@ -5629,7 +5836,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5641,7 +5848,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5654,7 +5861,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -5724,7 +5931,7 @@ type QueryNodeProfile struct {
 
 func (x *QueryNodeProfile) Reset() {
 	*x = QueryNodeProfile{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5736,7 +5943,7 @@ func (x *QueryNodeProfile) String() string {
 func (*QueryNodeProfile) ProtoMessage() {}
 
 func (x *QueryNodeProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5749,7 +5956,7 @@ func (x *QueryNodeProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryNodeProfile.ProtoReflect.Descriptor instead.
 func (*QueryNodeProfile) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *QueryNodeProfile) GetNode() string {
@@ -5845,7 +6052,7 @@ type BatchSearchRequest struct {
 
 func (x *BatchSearchRequest) Reset() {
 	*x = BatchSearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5857,7 +6064,7 @@ func (x *BatchSearchRequest) String() string {
 func (*BatchSearchRequest) ProtoMessage() {}
 
 func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5870,7 +6077,7 @@ func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchRequest.ProtoReflect.Descriptor instead.
 func (*BatchSearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *BatchSearchRequest) GetCollection() string {
@@ -5920,7 +6127,7 @@ type BatchSearchResponse struct {
 
 func (x *BatchSearchResponse) Reset() {
 	*x = BatchSearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5932,7 +6139,7 @@ func (x *BatchSearchResponse) String() string {
 func (*BatchSearchResponse) ProtoMessage() {}
 
 func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5945,7 +6152,7 @@ func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchResponse.ProtoReflect.Descriptor instead.
 func (*BatchSearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *BatchSearchResponse) GetResults() []*SearchResponse {
@@ -5978,7 +6185,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5990,7 +6197,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6003,7 +6210,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -6059,7 +6266,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6071,7 +6278,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6084,7 +6291,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -6131,7 +6338,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6143,7 +6350,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6156,7 +6363,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ScanRequest) GetCollection() string {
@@ -6265,7 +6472,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6277,7 +6484,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6290,7 +6497,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -6351,7 +6558,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6363,7 +6570,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6376,7 +6583,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ChangesRequest) GetCollection() string {
@@ -6486,7 +6693,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6498,7 +6705,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6511,7 +6718,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Change) GetKey() string {
@@ -6599,7 +6806,7 @@ type ChangesResponse struct {
 
 func (x *ChangesResponse) Reset() {
 	*x = ChangesResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6611,7 +6818,7 @@ func (x *ChangesResponse) String() string {
 func (*ChangesResponse) ProtoMessage() {}
 
 func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6624,7 +6831,7 @@ func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
 func (*ChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ChangesResponse) GetChanges() []*Change {
@@ -6698,7 +6905,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6710,7 +6917,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6723,7 +6930,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -6801,7 +7008,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6813,7 +7020,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6826,7 +7033,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -6861,7 +7068,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6873,7 +7080,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6886,7 +7093,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Facet) GetAttribute() string {
@@ -6917,7 +7124,7 @@ type FacetValue struct {
 
 func (x *FacetValue) Reset() {
 	*x = FacetValue{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6929,7 +7136,7 @@ func (x *FacetValue) String() string {
 func (*FacetValue) ProtoMessage() {}
 
 func (x *FacetValue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6942,7 +7149,7 @@ func (x *FacetValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
 func (*FacetValue) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *FacetValue) GetValue() *structpb.Value {
@@ -6980,7 +7187,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6992,7 +7199,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7005,7 +7212,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -7054,7 +7261,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7066,7 +7273,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7079,7 +7286,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -7105,7 +7312,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7117,7 +7324,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7130,7 +7337,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -7149,7 +7356,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7161,7 +7368,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7174,7 +7381,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -7193,7 +7400,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7205,7 +7412,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7218,7 +7425,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -7245,7 +7452,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7257,7 +7464,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7270,7 +7477,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -7331,7 +7538,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7343,7 +7550,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[107]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7356,7 +7563,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{107}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -7376,7 +7583,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7388,7 +7595,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[108]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7401,7 +7608,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{108}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -7428,7 +7635,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7440,7 +7647,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[109]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7453,7 +7660,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{109}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -7493,7 +7700,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7505,7 +7712,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[110]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7518,7 +7725,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{110}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -7587,7 +7794,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7599,7 +7806,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[111]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7612,7 +7819,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{111}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *GetStatusRequest) GetSelection() *StatusSelection {
@@ -7635,7 +7842,7 @@ type StatusSelection struct {
 
 func (x *StatusSelection) Reset() {
 	*x = StatusSelection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7647,7 +7854,7 @@ func (x *StatusSelection) String() string {
 func (*StatusSelection) ProtoMessage() {}
 
 func (x *StatusSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[112]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7660,7 +7867,7 @@ func (x *StatusSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusSelection.ProtoReflect.Descriptor instead.
 func (*StatusSelection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{112}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *StatusSelection) GetCollectionName() string {
@@ -7694,7 +7901,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7706,7 +7913,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[113]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7719,7 +7926,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{113}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -7779,7 +7986,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7791,7 +7998,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[114]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7804,7 +8011,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{114}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -7864,7 +8071,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7876,7 +8083,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[115]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7889,7 +8096,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{115}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -8001,7 +8208,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8013,7 +8220,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[116]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8026,7 +8233,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{116}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -8087,7 +8294,7 @@ type CallCounters struct {
 
 func (x *CallCounters) Reset() {
 	*x = CallCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[117]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8099,7 +8306,7 @@ func (x *CallCounters) String() string {
 func (*CallCounters) ProtoMessage() {}
 
 func (x *CallCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[117]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8112,7 +8319,7 @@ func (x *CallCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallCounters.ProtoReflect.Descriptor instead.
 func (*CallCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{117}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *CallCounters) GetMethod() string {
@@ -8179,7 +8386,7 @@ type ErrorCounter struct {
 
 func (x *ErrorCounter) Reset() {
 	*x = ErrorCounter{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[118]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8191,7 +8398,7 @@ func (x *ErrorCounter) String() string {
 func (*ErrorCounter) ProtoMessage() {}
 
 func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[118]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8204,7 +8411,7 @@ func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorCounter.ProtoReflect.Descriptor instead.
 func (*ErrorCounter) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{118}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *ErrorCounter) GetCode() string {
@@ -8246,7 +8453,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[119]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8258,7 +8465,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[119]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8271,7 +8478,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{119}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -8305,7 +8512,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[120]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8317,7 +8524,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[120]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8330,7 +8537,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{120}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -8407,7 +8614,7 @@ type CollectionSummary struct {
 
 func (x *CollectionSummary) Reset() {
 	*x = CollectionSummary{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[121]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8419,7 +8626,7 @@ func (x *CollectionSummary) String() string {
 func (*CollectionSummary) ProtoMessage() {}
 
 func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[121]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8432,7 +8639,7 @@ func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSummary.ProtoReflect.Descriptor instead.
 func (*CollectionSummary) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{121}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *CollectionSummary) GetState() string {
@@ -8525,7 +8732,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[122]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8537,7 +8744,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[122]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8550,7 +8757,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{122}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *ShardMap) GetStates() []uint32 {
@@ -8588,7 +8795,7 @@ type ShardDetail struct {
 
 func (x *ShardDetail) Reset() {
 	*x = ShardDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[123]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8600,7 +8807,7 @@ func (x *ShardDetail) String() string {
 func (*ShardDetail) ProtoMessage() {}
 
 func (x *ShardDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[123]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8613,7 +8820,7 @@ func (x *ShardDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDetail.ProtoReflect.Descriptor instead.
 func (*ShardDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{123}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *ShardDetail) GetStatus() *ShardStatus {
@@ -8662,7 +8869,7 @@ type ShardReplica struct {
 
 func (x *ShardReplica) Reset() {
 	*x = ShardReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[124]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8674,7 +8881,7 @@ func (x *ShardReplica) String() string {
 func (*ShardReplica) ProtoMessage() {}
 
 func (x *ShardReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[124]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8687,7 +8894,7 @@ func (x *ShardReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
 func (*ShardReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{124}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *ShardReplica) GetNode() string {
@@ -8758,7 +8965,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[125]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8770,7 +8977,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[125]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8783,7 +8990,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{125}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -8891,7 +9098,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[126]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8903,7 +9110,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[126]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8916,7 +9123,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{126}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -8972,7 +9179,7 @@ var File_api_veclogv1_veclog_proto protoreflect.FileDescriptor
 
 const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/veclogv1/veclog.proto\x12\tveclog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x82\x01\n" +
+	"\x19api/veclogv1/veclog.proto\x12\tveclog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd1\x01\n" +
 	"\n" +
 	"WriteState\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x14\n" +
@@ -8980,7 +9187,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x04peer\x18\x03 \x01(\tR\x04peer\x12\x17\n" +
 	"\apeer_id\x18\x04 \x01(\tR\x06peerId\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x05 \x01(\bR\tisPending\"\xbe\x02\n" +
+	"is_pending\x18\x05 \x01(\bR\tisPending\x12!\n" +
+	"\fis_switching\x18\x06 \x01(\bR\visSwitching\x12*\n" +
+	"\x11is_mirror_stopped\x18\a \x01(\bR\x0fisMirrorStopped\"\xeb\x03\n" +
 	"\x14SetWriteStateRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -8993,11 +9202,28 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x0eexpected_epoch\x18\x06 \x01(\x04H\x00R\rexpectedEpoch\x88\x01\x01\x12\x12\n" +
 	"\x04peer\x18\a \x01(\tR\x04peer\x12\x17\n" +
 	"\apeer_id\x18\b \x01(\tR\x06peerId\x12,\n" +
-	"\x12mirror_producer_id\x18\t \x01(\fR\x10mirrorProducerIdB\x11\n" +
-	"\x0f_expected_epoch\"\\\n" +
+	"\x12mirror_producer_id\x18\t \x01(\fR\x10mirrorProducerId\x12-\n" +
+	"\x06source\x18\n" +
+	" \x01(\v2\x15.veclog.v1.CollectionR\x06source\x12\x19\n" +
+	"\bhas_rows\x18\v \x01(\bR\ahasRows\x12!\n" +
+	"\fis_switching\x18\f \x01(\bR\visSwitching\x12>\n" +
+	"\rfence_timeout\x18\r \x01(\v2\x19.google.protobuf.DurationR\ffenceTimeoutB\x11\n" +
+	"\x0f_expected_epoch\"\xe9\x01\n" +
+	"\x15CompleteSwitchRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x1f\n" +
+	"\vexpected_id\x18\x02 \x01(\tR\n" +
+	"expectedId\x12%\n" +
+	"\x0eexpected_epoch\x18\x03 \x01(\x04R\rexpectedEpoch\x12-\n" +
+	"\x06source\x18\x04 \x01(\v2\x15.veclog.v1.CollectionR\x06source\x12\x14\n" +
+	"\x05alias\x18\x05 \x01(\tR\x05alias\x12#\n" +
+	"\rvalidate_only\x18\x06 \x01(\bR\fvalidateOnly\"@\n" +
+	"\x16CompleteSwitchResponse\x12&\n" +
+	"\x0fis_source_local\x18\x01 \x01(\bR\risSourceLocal\"\\\n" +
 	"\x10MirrorCheckpoint\x12\x18\n" +
 	"\acursors\x18\x01 \x03(\tR\acursors\x12.\n" +
-	"\x13extra_keys_position\x18\x02 \x01(\tR\x11extraKeysPosition\"\xcb\x01\n" +
+	"\x13extra_keys_position\x18\x02 \x01(\tR\x11extraKeysPosition\"\xea\x01\n" +
 	"\x1dRecordMirrorCheckpointRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -9007,7 +9233,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x12mirror_producer_id\x18\x03 \x01(\fR\x10mirrorProducerId\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x04 \x01(\v2\x1b.veclog.v1.MirrorCheckpointR\n" +
-	"checkpoint\"\xa0\x02\n" +
+	"checkpoint\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x05 \x01(\bR\tisStalled\"\xa0\x02\n" +
 	"\bSnapshot\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -9175,7 +9403,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\n" +
 	"other_node\x18\v \x01(\tR\totherNode\"<\n" +
 	"\x11DrainNodeResponse\x12'\n" +
-	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\xab\x04\n" +
+	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\xd4\x04\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -9190,7 +9418,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"vectorType\x12R\n" +
 	"\x0fattribute_types\x18\r \x03(\v2).veclog.v1.Collection.AttributeTypesEntryR\x0eattributeTypes\x126\n" +
 	"\vwrite_state\x18\x1e \x01(\v2\x15.veclog.v1.WriteStateR\n" +
-	"writeState\x12J\n" +
+	"writeState\x12'\n" +
+	"\x0fpredecessor_ids\x18\x1f \x03(\tR\x0epredecessorIds\x12J\n" +
 	"\x13tombstone_retention\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x12tombstoneRetention\x1aA\n" +
 	"\x13AttributeTypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -9819,7 +10048,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\tR\bposition\x129\n" +
 	"\fwrite_ticket\x18\x06 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\x12(\n" +
-	"\x10is_fence_missing\x18\a \x01(\bR\x0eisFenceMissing2\xa3\x1f\n" +
+	"\x10is_fence_missing\x18\a \x01(\bR\x0eisFenceMissing2\xfa\x1f\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12F\n" +
 	"\tBeginCall\x12\x1b.veclog.v1.BeginCallRequest\x1a\x1c.veclog.v1.BeginCallResponse\x12X\n" +
@@ -9872,7 +10101,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x10GetImportHistory\x12\".veclog.v1.GetImportHistoryRequest\x1a\x18.veclog.v1.ImportHistory\x12d\n" +
 	"\x13UpdateImportHistory\x12%.veclog.v1.UpdateImportHistoryRequest\x1a&.veclog.v1.UpdateImportHistoryResponse\x12G\n" +
 	"\rSetWriteState\x12\x1f.veclog.v1.SetWriteStateRequest\x1a\x15.veclog.v1.WriteState\x12_\n" +
-	"\x16RecordMirrorCheckpoint\x12(.veclog.v1.RecordMirrorCheckpointRequest\x1a\x1b.veclog.v1.MirrorCheckpointB1Z/github.com/gunnarsen-visual/veclog/api/veclogv1b\x06proto3"
+	"\x16RecordMirrorCheckpoint\x12(.veclog.v1.RecordMirrorCheckpointRequest\x1a\x1b.veclog.v1.MirrorCheckpoint\x12U\n" +
+	"\x0eCompleteSwitch\x12 .veclog.v1.CompleteSwitchRequest\x1a!.veclog.v1.CompleteSwitchResponseB1Z/github.com/gunnarsen-visual/veclog/api/veclogv1b\x06proto3"
 
 var (
 	file_api_veclogv1_veclog_proto_rawDescOnce sync.Once
@@ -9886,335 +10116,342 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 131)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 133)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*WriteState)(nil),                    // 0: veclog.v1.WriteState
 	(*SetWriteStateRequest)(nil),          // 1: veclog.v1.SetWriteStateRequest
-	(*MirrorCheckpoint)(nil),              // 2: veclog.v1.MirrorCheckpoint
-	(*RecordMirrorCheckpointRequest)(nil), // 3: veclog.v1.RecordMirrorCheckpointRequest
-	(*Snapshot)(nil),                      // 4: veclog.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),         // 5: veclog.v1.CreateSnapshotRequest
-	(*SnapshotSchedule)(nil),              // 6: veclog.v1.SnapshotSchedule
-	(*ListSnapshotsRequest)(nil),          // 7: veclog.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),         // 8: veclog.v1.ListSnapshotsResponse
-	(*DeleteSnapshotRequest)(nil),         // 9: veclog.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),        // 10: veclog.v1.DeleteSnapshotResponse
-	(*SetSnapshotScheduleRequest)(nil),    // 11: veclog.v1.SetSnapshotScheduleRequest
-	(*SetSnapshotScheduleResponse)(nil),   // 12: veclog.v1.SetSnapshotScheduleResponse
-	(*RestoreSnapshotRequest)(nil),        // 13: veclog.v1.RestoreSnapshotRequest
-	(*UndropCollectionRequest)(nil),       // 14: veclog.v1.UndropCollectionRequest
-	(*RestoreProgress)(nil),               // 15: veclog.v1.RestoreProgress
-	(*ReadSnapshotObjectRequest)(nil),     // 16: veclog.v1.ReadSnapshotObjectRequest
-	(*ReadSnapshotObjectResponse)(nil),    // 17: veclog.v1.ReadSnapshotObjectResponse
-	(*RecordBackupTargetRequest)(nil),     // 18: veclog.v1.RecordBackupTargetRequest
-	(*RecordBackupTargetResponse)(nil),    // 19: veclog.v1.RecordBackupTargetResponse
-	(*GetRestoreStateRequest)(nil),        // 20: veclog.v1.GetRestoreStateRequest
-	(*RestoreState)(nil),                  // 21: veclog.v1.RestoreState
-	(*BeginRestoreRequest)(nil),           // 22: veclog.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),          // 23: veclog.v1.BeginRestoreResponse
-	(*WriteRestoreObjectRequest)(nil),     // 24: veclog.v1.WriteRestoreObjectRequest
-	(*WriteRestoreObjectResponse)(nil),    // 25: veclog.v1.WriteRestoreObjectResponse
-	(*CommitRestoreShardRequest)(nil),     // 26: veclog.v1.CommitRestoreShardRequest
-	(*CommitRestoreShardResponse)(nil),    // 27: veclog.v1.CommitRestoreShardResponse
-	(*CompleteRestoreRequest)(nil),        // 28: veclog.v1.CompleteRestoreRequest
-	(*CompleteRestoreResponse)(nil),       // 29: veclog.v1.CompleteRestoreResponse
-	(*ImportRecord)(nil),                  // 30: veclog.v1.ImportRecord
-	(*RecordImportRequest)(nil),           // 31: veclog.v1.RecordImportRequest
-	(*RecordImportResponse)(nil),          // 32: veclog.v1.RecordImportResponse
-	(*ImportRun)(nil),                     // 33: veclog.v1.ImportRun
-	(*ImportHistory)(nil),                 // 34: veclog.v1.ImportHistory
-	(*GetImportHistoryRequest)(nil),       // 35: veclog.v1.GetImportHistoryRequest
-	(*UpdateImportHistoryRequest)(nil),    // 36: veclog.v1.UpdateImportHistoryRequest
-	(*UpdateImportHistoryResponse)(nil),   // 37: veclog.v1.UpdateImportHistoryResponse
-	(*DrainNodeRequest)(nil),              // 38: veclog.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),             // 39: veclog.v1.DrainNodeResponse
-	(*Collection)(nil),                    // 40: veclog.v1.Collection
-	(*CreateCollectionRequest)(nil),       // 41: veclog.v1.CreateCollectionRequest
-	(*SetTombstoneRetentionRequest)(nil),  // 42: veclog.v1.SetTombstoneRetentionRequest
-	(*ListCollectionsRequest)(nil),        // 43: veclog.v1.ListCollectionsRequest
-	(*ListCollectionsResponse)(nil),       // 44: veclog.v1.ListCollectionsResponse
-	(*DescribeCollectionRequest)(nil),     // 45: veclog.v1.DescribeCollectionRequest
-	(*DropCollectionRequest)(nil),         // 46: veclog.v1.DropCollectionRequest
-	(*DropCollectionResponse)(nil),        // 47: veclog.v1.DropCollectionResponse
-	(*BeginCallRequest)(nil),              // 48: veclog.v1.BeginCallRequest
-	(*BeginCallResponse)(nil),             // 49: veclog.v1.BeginCallResponse
-	(*Index)(nil),                         // 50: veclog.v1.Index
-	(*RecallMeasurement)(nil),             // 51: veclog.v1.RecallMeasurement
-	(*CreateIndexRequest)(nil),            // 52: veclog.v1.CreateIndexRequest
-	(*DescribeIndexRequest)(nil),          // 53: veclog.v1.DescribeIndexRequest
-	(*Alias)(nil),                         // 54: veclog.v1.Alias
-	(*SetAliasRequest)(nil),               // 55: veclog.v1.SetAliasRequest
-	(*ListAliasesRequest)(nil),            // 56: veclog.v1.ListAliasesRequest
-	(*ListAliasesResponse)(nil),           // 57: veclog.v1.ListAliasesResponse
-	(*DeleteAliasRequest)(nil),            // 58: veclog.v1.DeleteAliasRequest
-	(*DeleteAliasResponse)(nil),           // 59: veclog.v1.DeleteAliasResponse
-	(*DropIndexRequest)(nil),              // 60: veclog.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),             // 61: veclog.v1.DropIndexResponse
-	(*TextIndex)(nil),                     // 62: veclog.v1.TextIndex
-	(*CreateTextIndexRequest)(nil),        // 63: veclog.v1.CreateTextIndexRequest
-	(*DescribeTextIndexRequest)(nil),      // 64: veclog.v1.DescribeTextIndexRequest
-	(*DropTextIndexRequest)(nil),          // 65: veclog.v1.DropTextIndexRequest
-	(*DropTextIndexResponse)(nil),         // 66: veclog.v1.DropTextIndexResponse
-	(*Row)(nil),                           // 67: veclog.v1.Row
-	(*Producer)(nil),                      // 68: veclog.v1.Producer
-	(*GetWriteTicketRequest)(nil),         // 69: veclog.v1.GetWriteTicketRequest
-	(*GetWriteTicketResponse)(nil),        // 70: veclog.v1.GetWriteTicketResponse
-	(*WriteTicket)(nil),                   // 71: veclog.v1.WriteTicket
-	(*CloseProducerRequest)(nil),          // 72: veclog.v1.CloseProducerRequest
-	(*CloseProducerResponse)(nil),         // 73: veclog.v1.CloseProducerResponse
-	(*InsertRequest)(nil),                 // 74: veclog.v1.InsertRequest
-	(*RowUpdate)(nil),                     // 75: veclog.v1.RowUpdate
-	(*UpdateRequest)(nil),                 // 76: veclog.v1.UpdateRequest
-	(*DeleteRequest)(nil),                 // 77: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),                 // 78: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),                 // 79: veclog.v1.WriteResponse
-	(*WriteStreamRequest)(nil),            // 80: veclog.v1.WriteStreamRequest
-	(*StreamedWrite)(nil),                 // 81: veclog.v1.StreamedWrite
-	(*WriteStreamResponse)(nil),           // 82: veclog.v1.WriteStreamResponse
-	(*StreamedResult)(nil),                // 83: veclog.v1.StreamedResult
-	(*SearchRequest)(nil),                 // 84: veclog.v1.SearchRequest
-	(*Hit)(nil),                           // 85: veclog.v1.Hit
-	(*SearchResponse)(nil),                // 86: veclog.v1.SearchResponse
-	(*QueryNodeProfile)(nil),              // 87: veclog.v1.QueryNodeProfile
-	(*BatchSearchRequest)(nil),            // 88: veclog.v1.BatchSearchRequest
-	(*BatchSearchResponse)(nil),           // 89: veclog.v1.BatchSearchResponse
-	(*GetRequest)(nil),                    // 90: veclog.v1.GetRequest
-	(*GetResponse)(nil),                   // 91: veclog.v1.GetResponse
-	(*ScanRequest)(nil),                   // 92: veclog.v1.ScanRequest
-	(*ScanResponse)(nil),                  // 93: veclog.v1.ScanResponse
-	(*ChangesRequest)(nil),                // 94: veclog.v1.ChangesRequest
-	(*Change)(nil),                        // 95: veclog.v1.Change
-	(*ChangesResponse)(nil),               // 96: veclog.v1.ChangesResponse
-	(*CountRequest)(nil),                  // 97: veclog.v1.CountRequest
-	(*CountResponse)(nil),                 // 98: veclog.v1.CountResponse
-	(*Facet)(nil),                         // 99: veclog.v1.Facet
-	(*FacetValue)(nil),                    // 100: veclog.v1.FacetValue
-	(*ExportShardRequest)(nil),            // 101: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),           // 102: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),                  // 103: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),                 // 104: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),             // 105: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                         // 106: veclog.v1.Shard
-	(*ListShardsResponse)(nil),            // 107: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),                // 108: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),               // 109: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                    // 110: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),              // 111: veclog.v1.GetStatusRequest
-	(*StatusSelection)(nil),               // 112: veclog.v1.StatusSelection
-	(*GetStatusResponse)(nil),             // 113: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                       // 114: veclog.v1.Problem
-	(*NodeStatus)(nil),                    // 115: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),               // 116: veclog.v1.GatewayCounters
-	(*CallCounters)(nil),                  // 117: veclog.v1.CallCounters
-	(*ErrorCounter)(nil),                  // 118: veclog.v1.ErrorCounter
-	(*LatencyBucket)(nil),                 // 119: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),              // 120: veclog.v1.CollectionStatus
-	(*CollectionSummary)(nil),             // 121: veclog.v1.CollectionSummary
-	(*ShardMap)(nil),                      // 122: veclog.v1.ShardMap
-	(*ShardDetail)(nil),                   // 123: veclog.v1.ShardDetail
-	(*ShardReplica)(nil),                  // 124: veclog.v1.ShardReplica
-	(*ShardStatus)(nil),                   // 125: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),                   // 126: veclog.v1.ErrorDetail
-	nil,                                   // 127: veclog.v1.ImportRecord.AttributeTypesEntry
-	nil,                                   // 128: veclog.v1.Collection.AttributeTypesEntry
-	nil,                                   // 129: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	nil,                                   // 130: veclog.v1.Index.RecallByKindEntry
-	(*timestamppb.Timestamp)(nil),         // 131: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),           // 132: google.protobuf.Duration
-	(*structpb.Struct)(nil),               // 133: google.protobuf.Struct
-	(*structpb.Value)(nil),                // 134: google.protobuf.Value
+	(*CompleteSwitchRequest)(nil),         // 2: veclog.v1.CompleteSwitchRequest
+	(*CompleteSwitchResponse)(nil),        // 3: veclog.v1.CompleteSwitchResponse
+	(*MirrorCheckpoint)(nil),              // 4: veclog.v1.MirrorCheckpoint
+	(*RecordMirrorCheckpointRequest)(nil), // 5: veclog.v1.RecordMirrorCheckpointRequest
+	(*Snapshot)(nil),                      // 6: veclog.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),         // 7: veclog.v1.CreateSnapshotRequest
+	(*SnapshotSchedule)(nil),              // 8: veclog.v1.SnapshotSchedule
+	(*ListSnapshotsRequest)(nil),          // 9: veclog.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),         // 10: veclog.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),         // 11: veclog.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),        // 12: veclog.v1.DeleteSnapshotResponse
+	(*SetSnapshotScheduleRequest)(nil),    // 13: veclog.v1.SetSnapshotScheduleRequest
+	(*SetSnapshotScheduleResponse)(nil),   // 14: veclog.v1.SetSnapshotScheduleResponse
+	(*RestoreSnapshotRequest)(nil),        // 15: veclog.v1.RestoreSnapshotRequest
+	(*UndropCollectionRequest)(nil),       // 16: veclog.v1.UndropCollectionRequest
+	(*RestoreProgress)(nil),               // 17: veclog.v1.RestoreProgress
+	(*ReadSnapshotObjectRequest)(nil),     // 18: veclog.v1.ReadSnapshotObjectRequest
+	(*ReadSnapshotObjectResponse)(nil),    // 19: veclog.v1.ReadSnapshotObjectResponse
+	(*RecordBackupTargetRequest)(nil),     // 20: veclog.v1.RecordBackupTargetRequest
+	(*RecordBackupTargetResponse)(nil),    // 21: veclog.v1.RecordBackupTargetResponse
+	(*GetRestoreStateRequest)(nil),        // 22: veclog.v1.GetRestoreStateRequest
+	(*RestoreState)(nil),                  // 23: veclog.v1.RestoreState
+	(*BeginRestoreRequest)(nil),           // 24: veclog.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),          // 25: veclog.v1.BeginRestoreResponse
+	(*WriteRestoreObjectRequest)(nil),     // 26: veclog.v1.WriteRestoreObjectRequest
+	(*WriteRestoreObjectResponse)(nil),    // 27: veclog.v1.WriteRestoreObjectResponse
+	(*CommitRestoreShardRequest)(nil),     // 28: veclog.v1.CommitRestoreShardRequest
+	(*CommitRestoreShardResponse)(nil),    // 29: veclog.v1.CommitRestoreShardResponse
+	(*CompleteRestoreRequest)(nil),        // 30: veclog.v1.CompleteRestoreRequest
+	(*CompleteRestoreResponse)(nil),       // 31: veclog.v1.CompleteRestoreResponse
+	(*ImportRecord)(nil),                  // 32: veclog.v1.ImportRecord
+	(*RecordImportRequest)(nil),           // 33: veclog.v1.RecordImportRequest
+	(*RecordImportResponse)(nil),          // 34: veclog.v1.RecordImportResponse
+	(*ImportRun)(nil),                     // 35: veclog.v1.ImportRun
+	(*ImportHistory)(nil),                 // 36: veclog.v1.ImportHistory
+	(*GetImportHistoryRequest)(nil),       // 37: veclog.v1.GetImportHistoryRequest
+	(*UpdateImportHistoryRequest)(nil),    // 38: veclog.v1.UpdateImportHistoryRequest
+	(*UpdateImportHistoryResponse)(nil),   // 39: veclog.v1.UpdateImportHistoryResponse
+	(*DrainNodeRequest)(nil),              // 40: veclog.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),             // 41: veclog.v1.DrainNodeResponse
+	(*Collection)(nil),                    // 42: veclog.v1.Collection
+	(*CreateCollectionRequest)(nil),       // 43: veclog.v1.CreateCollectionRequest
+	(*SetTombstoneRetentionRequest)(nil),  // 44: veclog.v1.SetTombstoneRetentionRequest
+	(*ListCollectionsRequest)(nil),        // 45: veclog.v1.ListCollectionsRequest
+	(*ListCollectionsResponse)(nil),       // 46: veclog.v1.ListCollectionsResponse
+	(*DescribeCollectionRequest)(nil),     // 47: veclog.v1.DescribeCollectionRequest
+	(*DropCollectionRequest)(nil),         // 48: veclog.v1.DropCollectionRequest
+	(*DropCollectionResponse)(nil),        // 49: veclog.v1.DropCollectionResponse
+	(*BeginCallRequest)(nil),              // 50: veclog.v1.BeginCallRequest
+	(*BeginCallResponse)(nil),             // 51: veclog.v1.BeginCallResponse
+	(*Index)(nil),                         // 52: veclog.v1.Index
+	(*RecallMeasurement)(nil),             // 53: veclog.v1.RecallMeasurement
+	(*CreateIndexRequest)(nil),            // 54: veclog.v1.CreateIndexRequest
+	(*DescribeIndexRequest)(nil),          // 55: veclog.v1.DescribeIndexRequest
+	(*Alias)(nil),                         // 56: veclog.v1.Alias
+	(*SetAliasRequest)(nil),               // 57: veclog.v1.SetAliasRequest
+	(*ListAliasesRequest)(nil),            // 58: veclog.v1.ListAliasesRequest
+	(*ListAliasesResponse)(nil),           // 59: veclog.v1.ListAliasesResponse
+	(*DeleteAliasRequest)(nil),            // 60: veclog.v1.DeleteAliasRequest
+	(*DeleteAliasResponse)(nil),           // 61: veclog.v1.DeleteAliasResponse
+	(*DropIndexRequest)(nil),              // 62: veclog.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),             // 63: veclog.v1.DropIndexResponse
+	(*TextIndex)(nil),                     // 64: veclog.v1.TextIndex
+	(*CreateTextIndexRequest)(nil),        // 65: veclog.v1.CreateTextIndexRequest
+	(*DescribeTextIndexRequest)(nil),      // 66: veclog.v1.DescribeTextIndexRequest
+	(*DropTextIndexRequest)(nil),          // 67: veclog.v1.DropTextIndexRequest
+	(*DropTextIndexResponse)(nil),         // 68: veclog.v1.DropTextIndexResponse
+	(*Row)(nil),                           // 69: veclog.v1.Row
+	(*Producer)(nil),                      // 70: veclog.v1.Producer
+	(*GetWriteTicketRequest)(nil),         // 71: veclog.v1.GetWriteTicketRequest
+	(*GetWriteTicketResponse)(nil),        // 72: veclog.v1.GetWriteTicketResponse
+	(*WriteTicket)(nil),                   // 73: veclog.v1.WriteTicket
+	(*CloseProducerRequest)(nil),          // 74: veclog.v1.CloseProducerRequest
+	(*CloseProducerResponse)(nil),         // 75: veclog.v1.CloseProducerResponse
+	(*InsertRequest)(nil),                 // 76: veclog.v1.InsertRequest
+	(*RowUpdate)(nil),                     // 77: veclog.v1.RowUpdate
+	(*UpdateRequest)(nil),                 // 78: veclog.v1.UpdateRequest
+	(*DeleteRequest)(nil),                 // 79: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),                 // 80: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),                 // 81: veclog.v1.WriteResponse
+	(*WriteStreamRequest)(nil),            // 82: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),                 // 83: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),           // 84: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),                // 85: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),                 // 86: veclog.v1.SearchRequest
+	(*Hit)(nil),                           // 87: veclog.v1.Hit
+	(*SearchResponse)(nil),                // 88: veclog.v1.SearchResponse
+	(*QueryNodeProfile)(nil),              // 89: veclog.v1.QueryNodeProfile
+	(*BatchSearchRequest)(nil),            // 90: veclog.v1.BatchSearchRequest
+	(*BatchSearchResponse)(nil),           // 91: veclog.v1.BatchSearchResponse
+	(*GetRequest)(nil),                    // 92: veclog.v1.GetRequest
+	(*GetResponse)(nil),                   // 93: veclog.v1.GetResponse
+	(*ScanRequest)(nil),                   // 94: veclog.v1.ScanRequest
+	(*ScanResponse)(nil),                  // 95: veclog.v1.ScanResponse
+	(*ChangesRequest)(nil),                // 96: veclog.v1.ChangesRequest
+	(*Change)(nil),                        // 97: veclog.v1.Change
+	(*ChangesResponse)(nil),               // 98: veclog.v1.ChangesResponse
+	(*CountRequest)(nil),                  // 99: veclog.v1.CountRequest
+	(*CountResponse)(nil),                 // 100: veclog.v1.CountResponse
+	(*Facet)(nil),                         // 101: veclog.v1.Facet
+	(*FacetValue)(nil),                    // 102: veclog.v1.FacetValue
+	(*ExportShardRequest)(nil),            // 103: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),           // 104: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),                  // 105: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),                 // 106: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),             // 107: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                         // 108: veclog.v1.Shard
+	(*ListShardsResponse)(nil),            // 109: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),                // 110: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),               // 111: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                    // 112: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),              // 113: veclog.v1.GetStatusRequest
+	(*StatusSelection)(nil),               // 114: veclog.v1.StatusSelection
+	(*GetStatusResponse)(nil),             // 115: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                       // 116: veclog.v1.Problem
+	(*NodeStatus)(nil),                    // 117: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),               // 118: veclog.v1.GatewayCounters
+	(*CallCounters)(nil),                  // 119: veclog.v1.CallCounters
+	(*ErrorCounter)(nil),                  // 120: veclog.v1.ErrorCounter
+	(*LatencyBucket)(nil),                 // 121: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),              // 122: veclog.v1.CollectionStatus
+	(*CollectionSummary)(nil),             // 123: veclog.v1.CollectionSummary
+	(*ShardMap)(nil),                      // 124: veclog.v1.ShardMap
+	(*ShardDetail)(nil),                   // 125: veclog.v1.ShardDetail
+	(*ShardReplica)(nil),                  // 126: veclog.v1.ShardReplica
+	(*ShardStatus)(nil),                   // 127: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),                   // 128: veclog.v1.ErrorDetail
+	nil,                                   // 129: veclog.v1.ImportRecord.AttributeTypesEntry
+	nil,                                   // 130: veclog.v1.Collection.AttributeTypesEntry
+	nil,                                   // 131: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	nil,                                   // 132: veclog.v1.Index.RecallByKindEntry
+	(*durationpb.Duration)(nil),           // 133: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),         // 134: google.protobuf.Timestamp
+	(*structpb.Struct)(nil),               // 135: google.protobuf.Struct
+	(*structpb.Value)(nil),                // 136: google.protobuf.Value
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	2,   // 0: veclog.v1.RecordMirrorCheckpointRequest.checkpoint:type_name -> veclog.v1.MirrorCheckpoint
-	131, // 1: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	131, // 2: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	132, // 3: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	132, // 4: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	132, // 5: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
-	4,   // 6: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
-	6,   // 7: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
-	6,   // 8: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
-	40,  // 9: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	127, // 10: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
-	30,  // 11: veclog.v1.RecordImportRequest.record:type_name -> veclog.v1.ImportRecord
-	30,  // 12: veclog.v1.RecordImportResponse.records:type_name -> veclog.v1.ImportRecord
-	33,  // 13: veclog.v1.ImportHistory.runs:type_name -> veclog.v1.ImportRun
-	33,  // 14: veclog.v1.UpdateImportHistoryRequest.added_run:type_name -> veclog.v1.ImportRun
-	34,  // 15: veclog.v1.UpdateImportHistoryRequest.replacement:type_name -> veclog.v1.ImportHistory
-	132, // 16: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	128, // 17: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
-	0,   // 18: veclog.v1.Collection.write_state:type_name -> veclog.v1.WriteState
-	132, // 19: veclog.v1.Collection.tombstone_retention:type_name -> google.protobuf.Duration
-	132, // 20: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	129, // 21: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	132, // 22: veclog.v1.CreateCollectionRequest.tombstone_retention:type_name -> google.protobuf.Duration
-	132, // 23: veclog.v1.SetTombstoneRetentionRequest.retention:type_name -> google.protobuf.Duration
-	40,  // 24: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	130, // 25: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
-	54,  // 26: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	133, // 27: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	133, // 28: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
-	71,  // 29: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
-	67,  // 30: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	68,  // 31: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	71,  // 32: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	133, // 33: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	133, // 34: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
-	75,  // 35: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
-	68,  // 36: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
-	71,  // 37: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	68,  // 38: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	71,  // 39: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	78,  // 40: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	81,  // 41: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	83,  // 42: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	79,  // 43: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	126, // 44: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	133, // 45: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	133, // 46: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	85,  // 47: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	87,  // 48: veclog.v1.SearchResponse.profile:type_name -> veclog.v1.QueryNodeProfile
-	84,  // 49: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
-	86,  // 50: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
-	67,  // 51: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	67,  // 52: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
-	132, // 53: veclog.v1.ChangesRequest.wait:type_name -> google.protobuf.Duration
-	133, // 54: veclog.v1.Change.attributes:type_name -> google.protobuf.Struct
-	133, // 55: veclog.v1.Change.exact_integers:type_name -> google.protobuf.Struct
-	95,  // 56: veclog.v1.ChangesResponse.changes:type_name -> veclog.v1.Change
-	99,  // 57: veclog.v1.CountResponse.facets:type_name -> veclog.v1.Facet
-	100, // 58: veclog.v1.Facet.values:type_name -> veclog.v1.FacetValue
-	134, // 59: veclog.v1.FacetValue.value:type_name -> google.protobuf.Value
-	67,  // 60: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	106, // 61: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	125, // 62: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	110, // 63: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	112, // 64: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
-	115, // 65: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	120, // 66: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	114, // 67: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	116, // 68: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	119, // 69: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	119, // 70: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	117, // 71: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
-	118, // 72: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
-	40,  // 73: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	125, // 74: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	121, // 75: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
-	50,  // 76: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
-	122, // 77: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
-	123, // 78: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
-	125, // 79: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
-	124, // 80: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
-	71,  // 81: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
-	51,  // 82: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
-	41,  // 83: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	48,  // 84: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
-	43,  // 85: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	45,  // 86: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	46,  // 87: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	42,  // 88: veclog.v1.Veclog.SetTombstoneRetention:input_type -> veclog.v1.SetTombstoneRetentionRequest
-	55,  // 89: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	56,  // 90: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	58,  // 91: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	74,  // 92: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	76,  // 93: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	77,  // 94: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	80,  // 95: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	69,  // 96: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
-	72,  // 97: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	84,  // 98: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	88,  // 99: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
-	90,  // 100: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	92,  // 101: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	97,  // 102: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	94,  // 103: veclog.v1.Veclog.Changes:input_type -> veclog.v1.ChangesRequest
-	101, // 104: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	103, // 105: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	52,  // 106: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	53,  // 107: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	60,  // 108: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	63,  // 109: veclog.v1.Veclog.CreateTextIndex:input_type -> veclog.v1.CreateTextIndexRequest
-	64,  // 110: veclog.v1.Veclog.DescribeTextIndex:input_type -> veclog.v1.DescribeTextIndexRequest
-	65,  // 111: veclog.v1.Veclog.DropTextIndex:input_type -> veclog.v1.DropTextIndexRequest
-	105, // 112: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	108, // 113: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	111, // 114: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	38,  // 115: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	5,   // 116: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	7,   // 117: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	9,   // 118: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	11,  // 119: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	13,  // 120: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	14,  // 121: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	16,  // 122: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	18,  // 123: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
-	20,  // 124: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	22,  // 125: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	24,  // 126: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	26,  // 127: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	28,  // 128: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	31,  // 129: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
-	35,  // 130: veclog.v1.Veclog.GetImportHistory:input_type -> veclog.v1.GetImportHistoryRequest
-	36,  // 131: veclog.v1.Veclog.UpdateImportHistory:input_type -> veclog.v1.UpdateImportHistoryRequest
-	1,   // 132: veclog.v1.Veclog.SetWriteState:input_type -> veclog.v1.SetWriteStateRequest
-	3,   // 133: veclog.v1.Veclog.RecordMirrorCheckpoint:input_type -> veclog.v1.RecordMirrorCheckpointRequest
-	40,  // 134: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	49,  // 135: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
-	44,  // 136: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	40,  // 137: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	47,  // 138: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	40,  // 139: veclog.v1.Veclog.SetTombstoneRetention:output_type -> veclog.v1.Collection
-	54,  // 140: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	57,  // 141: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	59,  // 142: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	79,  // 143: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	79,  // 144: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	79,  // 145: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	82,  // 146: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	70,  // 147: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
-	73,  // 148: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	86,  // 149: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	89,  // 150: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
-	91,  // 151: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	93,  // 152: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	98,  // 153: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	96,  // 154: veclog.v1.Veclog.Changes:output_type -> veclog.v1.ChangesResponse
-	102, // 155: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	104, // 156: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	50,  // 157: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	50,  // 158: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	61,  // 159: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	62,  // 160: veclog.v1.Veclog.CreateTextIndex:output_type -> veclog.v1.TextIndex
-	62,  // 161: veclog.v1.Veclog.DescribeTextIndex:output_type -> veclog.v1.TextIndex
-	66,  // 162: veclog.v1.Veclog.DropTextIndex:output_type -> veclog.v1.DropTextIndexResponse
-	107, // 163: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	109, // 164: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	113, // 165: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	39,  // 166: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	4,   // 167: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	8,   // 168: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	10,  // 169: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	12,  // 170: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	15,  // 171: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	15,  // 172: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	17,  // 173: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	19,  // 174: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
-	21,  // 175: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	23,  // 176: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	25,  // 177: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	27,  // 178: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	29,  // 179: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	32,  // 180: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
-	34,  // 181: veclog.v1.Veclog.GetImportHistory:output_type -> veclog.v1.ImportHistory
-	37,  // 182: veclog.v1.Veclog.UpdateImportHistory:output_type -> veclog.v1.UpdateImportHistoryResponse
-	0,   // 183: veclog.v1.Veclog.SetWriteState:output_type -> veclog.v1.WriteState
-	2,   // 184: veclog.v1.Veclog.RecordMirrorCheckpoint:output_type -> veclog.v1.MirrorCheckpoint
-	134, // [134:185] is the sub-list for method output_type
-	83,  // [83:134] is the sub-list for method input_type
-	83,  // [83:83] is the sub-list for extension type_name
-	83,  // [83:83] is the sub-list for extension extendee
-	0,   // [0:83] is the sub-list for field type_name
+	42,  // 0: veclog.v1.SetWriteStateRequest.source:type_name -> veclog.v1.Collection
+	133, // 1: veclog.v1.SetWriteStateRequest.fence_timeout:type_name -> google.protobuf.Duration
+	42,  // 2: veclog.v1.CompleteSwitchRequest.source:type_name -> veclog.v1.Collection
+	4,   // 3: veclog.v1.RecordMirrorCheckpointRequest.checkpoint:type_name -> veclog.v1.MirrorCheckpoint
+	134, // 4: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	134, // 5: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	133, // 6: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	133, // 7: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	133, // 8: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	6,   // 9: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
+	8,   // 10: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
+	8,   // 11: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
+	42,  // 12: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
+	129, // 13: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
+	32,  // 14: veclog.v1.RecordImportRequest.record:type_name -> veclog.v1.ImportRecord
+	32,  // 15: veclog.v1.RecordImportResponse.records:type_name -> veclog.v1.ImportRecord
+	35,  // 16: veclog.v1.ImportHistory.runs:type_name -> veclog.v1.ImportRun
+	35,  // 17: veclog.v1.UpdateImportHistoryRequest.added_run:type_name -> veclog.v1.ImportRun
+	36,  // 18: veclog.v1.UpdateImportHistoryRequest.replacement:type_name -> veclog.v1.ImportHistory
+	133, // 19: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	130, // 20: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
+	0,   // 21: veclog.v1.Collection.write_state:type_name -> veclog.v1.WriteState
+	133, // 22: veclog.v1.Collection.tombstone_retention:type_name -> google.protobuf.Duration
+	133, // 23: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	131, // 24: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	133, // 25: veclog.v1.CreateCollectionRequest.tombstone_retention:type_name -> google.protobuf.Duration
+	133, // 26: veclog.v1.SetTombstoneRetentionRequest.retention:type_name -> google.protobuf.Duration
+	42,  // 27: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
+	132, // 28: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
+	56,  // 29: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
+	135, // 30: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	135, // 31: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	73,  // 32: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
+	69,  // 33: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	70,  // 34: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	73,  // 35: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	135, // 36: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	135, // 37: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	77,  // 38: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
+	70,  // 39: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
+	73,  // 40: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	70,  // 41: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	73,  // 42: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	80,  // 43: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	83,  // 44: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	85,  // 45: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	81,  // 46: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	128, // 47: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	135, // 48: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	135, // 49: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	87,  // 50: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	89,  // 51: veclog.v1.SearchResponse.profile:type_name -> veclog.v1.QueryNodeProfile
+	86,  // 52: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
+	88,  // 53: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
+	69,  // 54: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	69,  // 55: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
+	133, // 56: veclog.v1.ChangesRequest.wait:type_name -> google.protobuf.Duration
+	135, // 57: veclog.v1.Change.attributes:type_name -> google.protobuf.Struct
+	135, // 58: veclog.v1.Change.exact_integers:type_name -> google.protobuf.Struct
+	97,  // 59: veclog.v1.ChangesResponse.changes:type_name -> veclog.v1.Change
+	101, // 60: veclog.v1.CountResponse.facets:type_name -> veclog.v1.Facet
+	102, // 61: veclog.v1.Facet.values:type_name -> veclog.v1.FacetValue
+	136, // 62: veclog.v1.FacetValue.value:type_name -> google.protobuf.Value
+	69,  // 63: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	108, // 64: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	127, // 65: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	112, // 66: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	114, // 67: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	117, // 68: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	122, // 69: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	116, // 70: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	118, // 71: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	121, // 72: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	121, // 73: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	119, // 74: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	120, // 75: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	42,  // 76: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	127, // 77: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	123, // 78: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	52,  // 79: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
+	124, // 80: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	125, // 81: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	127, // 82: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	126, // 83: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	73,  // 84: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
+	53,  // 85: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
+	43,  // 86: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	50,  // 87: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
+	45,  // 88: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	47,  // 89: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	48,  // 90: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	44,  // 91: veclog.v1.Veclog.SetTombstoneRetention:input_type -> veclog.v1.SetTombstoneRetentionRequest
+	57,  // 92: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	58,  // 93: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	60,  // 94: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	76,  // 95: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	78,  // 96: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	79,  // 97: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	82,  // 98: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	71,  // 99: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
+	74,  // 100: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	86,  // 101: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	90,  // 102: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
+	92,  // 103: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	94,  // 104: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	99,  // 105: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	96,  // 106: veclog.v1.Veclog.Changes:input_type -> veclog.v1.ChangesRequest
+	103, // 107: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	105, // 108: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	54,  // 109: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	55,  // 110: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	62,  // 111: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	65,  // 112: veclog.v1.Veclog.CreateTextIndex:input_type -> veclog.v1.CreateTextIndexRequest
+	66,  // 113: veclog.v1.Veclog.DescribeTextIndex:input_type -> veclog.v1.DescribeTextIndexRequest
+	67,  // 114: veclog.v1.Veclog.DropTextIndex:input_type -> veclog.v1.DropTextIndexRequest
+	107, // 115: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	110, // 116: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	113, // 117: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	40,  // 118: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	7,   // 119: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	9,   // 120: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	11,  // 121: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	13,  // 122: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	15,  // 123: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	16,  // 124: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	18,  // 125: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	20,  // 126: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
+	22,  // 127: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	24,  // 128: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	26,  // 129: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	28,  // 130: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	30,  // 131: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	33,  // 132: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
+	37,  // 133: veclog.v1.Veclog.GetImportHistory:input_type -> veclog.v1.GetImportHistoryRequest
+	38,  // 134: veclog.v1.Veclog.UpdateImportHistory:input_type -> veclog.v1.UpdateImportHistoryRequest
+	1,   // 135: veclog.v1.Veclog.SetWriteState:input_type -> veclog.v1.SetWriteStateRequest
+	5,   // 136: veclog.v1.Veclog.RecordMirrorCheckpoint:input_type -> veclog.v1.RecordMirrorCheckpointRequest
+	2,   // 137: veclog.v1.Veclog.CompleteSwitch:input_type -> veclog.v1.CompleteSwitchRequest
+	42,  // 138: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	51,  // 139: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
+	46,  // 140: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	42,  // 141: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	49,  // 142: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	42,  // 143: veclog.v1.Veclog.SetTombstoneRetention:output_type -> veclog.v1.Collection
+	56,  // 144: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	59,  // 145: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	61,  // 146: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	81,  // 147: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	81,  // 148: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	81,  // 149: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	84,  // 150: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	72,  // 151: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
+	75,  // 152: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	88,  // 153: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	91,  // 154: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
+	93,  // 155: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	95,  // 156: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	100, // 157: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	98,  // 158: veclog.v1.Veclog.Changes:output_type -> veclog.v1.ChangesResponse
+	104, // 159: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	106, // 160: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	52,  // 161: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	52,  // 162: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	63,  // 163: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	64,  // 164: veclog.v1.Veclog.CreateTextIndex:output_type -> veclog.v1.TextIndex
+	64,  // 165: veclog.v1.Veclog.DescribeTextIndex:output_type -> veclog.v1.TextIndex
+	68,  // 166: veclog.v1.Veclog.DropTextIndex:output_type -> veclog.v1.DropTextIndexResponse
+	109, // 167: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	111, // 168: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	115, // 169: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	41,  // 170: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	6,   // 171: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	10,  // 172: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	12,  // 173: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	14,  // 174: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	17,  // 175: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	17,  // 176: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	19,  // 177: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	21,  // 178: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
+	23,  // 179: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	25,  // 180: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	27,  // 181: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	29,  // 182: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	31,  // 183: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	34,  // 184: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
+	36,  // 185: veclog.v1.Veclog.GetImportHistory:output_type -> veclog.v1.ImportHistory
+	39,  // 186: veclog.v1.Veclog.UpdateImportHistory:output_type -> veclog.v1.UpdateImportHistoryResponse
+	0,   // 187: veclog.v1.Veclog.SetWriteState:output_type -> veclog.v1.WriteState
+	4,   // 188: veclog.v1.Veclog.RecordMirrorCheckpoint:output_type -> veclog.v1.MirrorCheckpoint
+	3,   // 189: veclog.v1.Veclog.CompleteSwitch:output_type -> veclog.v1.CompleteSwitchResponse
+	138, // [138:190] is the sub-list for method output_type
+	86,  // [86:138] is the sub-list for method input_type
+	86,  // [86:86] is the sub-list for extension type_name
+	86,  // [86:86] is the sub-list for extension extendee
+	0,   // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -10223,28 +10460,28 @@ func file_api_veclogv1_veclog_proto_init() {
 		return
 	}
 	file_api_veclogv1_veclog_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[36].OneofWrappers = []any{
+	file_api_veclogv1_veclog_proto_msgTypes[38].OneofWrappers = []any{
 		(*UpdateImportHistoryRequest_AddedRun)(nil),
 		(*UpdateImportHistoryRequest_Replacement)(nil),
 	}
-	file_api_veclogv1_veclog_proto_msgTypes[41].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[52].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[67].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[75].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[84].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[85].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[92].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[43].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[54].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[69].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[77].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[86].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[87].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[94].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[97].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[112].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[124].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[96].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[99].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[114].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[126].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   131,
+			NumMessages:   133,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

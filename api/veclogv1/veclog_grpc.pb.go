@@ -70,6 +70,7 @@ const (
 	Veclog_UpdateImportHistory_FullMethodName    = "/veclog.v1.Veclog/UpdateImportHistory"
 	Veclog_SetWriteState_FullMethodName          = "/veclog.v1.Veclog/SetWriteState"
 	Veclog_RecordMirrorCheckpoint_FullMethodName = "/veclog.v1.Veclog/RecordMirrorCheckpoint"
+	Veclog_CompleteSwitch_FullMethodName         = "/veclog.v1.Veclog/CompleteSwitch"
 )
 
 // VeclogClient is the client API for Veclog service.
@@ -179,6 +180,9 @@ type VeclogClient interface {
 	SetWriteState(ctx context.Context, in *SetWriteStateRequest, opts ...grpc.CallOption) (*WriteState, error)
 	// Stores or reads the progress of `veclog mirror` in its target's cluster.
 	RecordMirrorCheckpoint(ctx context.Context, in *RecordMirrorCheckpointRequest, opts ...grpc.CallOption) (*MirrorCheckpoint, error)
+	// Promotes the target of `veclog mirror --switch-alias`. A source in the same cluster is retired, and its aliases are moved,
+	// in the same transaction. It needs feature version 6. gRPC only.
+	CompleteSwitch(ctx context.Context, in *CompleteSwitchRequest, opts ...grpc.CallOption) (*CompleteSwitchResponse, error)
 }
 
 type veclogClient struct {
@@ -714,6 +718,16 @@ func (c *veclogClient) RecordMirrorCheckpoint(ctx context.Context, in *RecordMir
 	return out, nil
 }
 
+func (c *veclogClient) CompleteSwitch(ctx context.Context, in *CompleteSwitchRequest, opts ...grpc.CallOption) (*CompleteSwitchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CompleteSwitchResponse)
+	err := c.cc.Invoke(ctx, Veclog_CompleteSwitch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // VeclogServer is the server API for Veclog service.
 // All implementations must embed UnimplementedVeclogServer
 // for forward compatibility.
@@ -821,6 +835,9 @@ type VeclogServer interface {
 	SetWriteState(context.Context, *SetWriteStateRequest) (*WriteState, error)
 	// Stores or reads the progress of `veclog mirror` in its target's cluster.
 	RecordMirrorCheckpoint(context.Context, *RecordMirrorCheckpointRequest) (*MirrorCheckpoint, error)
+	// Promotes the target of `veclog mirror --switch-alias`. A source in the same cluster is retired, and its aliases are moved,
+	// in the same transaction. It needs feature version 6. gRPC only.
+	CompleteSwitch(context.Context, *CompleteSwitchRequest) (*CompleteSwitchResponse, error)
 	mustEmbedUnimplementedVeclogServer()
 }
 
@@ -983,6 +1000,9 @@ func (UnimplementedVeclogServer) SetWriteState(context.Context, *SetWriteStateRe
 }
 func (UnimplementedVeclogServer) RecordMirrorCheckpoint(context.Context, *RecordMirrorCheckpointRequest) (*MirrorCheckpoint, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordMirrorCheckpoint not implemented")
+}
+func (UnimplementedVeclogServer) CompleteSwitch(context.Context, *CompleteSwitchRequest) (*CompleteSwitchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CompleteSwitch not implemented")
 }
 func (UnimplementedVeclogServer) mustEmbedUnimplementedVeclogServer() {}
 func (UnimplementedVeclogServer) testEmbeddedByValue()                {}
@@ -1894,6 +1914,24 @@ func _Veclog_RecordMirrorCheckpoint_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_CompleteSwitch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CompleteSwitchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).CompleteSwitch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_CompleteSwitch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).CompleteSwitch(ctx, req.(*CompleteSwitchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Veclog_ServiceDesc is the grpc.ServiceDesc for Veclog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -2092,6 +2130,10 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecordMirrorCheckpoint",
 			Handler:    _Veclog_RecordMirrorCheckpoint_Handler,
+		},
+		{
+			MethodName: "CompleteSwitch",
+			Handler:    _Veclog_CompleteSwitch_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -136,6 +136,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	go cluster.Collections.RenewAliasLease(ctx)
 	go cluster.Collections.ProcessLease.RunRenewals(ctx)
 	go runtime.Catalog.WithdrawAliasAnnouncements(ctx)
+	go api.MonitorWriteStates(ctx)
 	go monitorIsolation(ctx, cluster, servers.health)
 	runtime.Logger.Info("serving the public API", "grpc_address", grpcListener.Addr(), "http_address", httpListener.Addr())
 	defer context.AfterFunc(ctx, func() { runtime.SetReady(false) })()

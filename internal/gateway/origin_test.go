@@ -55,7 +55,7 @@ func TestOpenAPIListsEveryCall(t *testing.T) {
 			operationIDs = append(operationIDs, operation.(map[string]any)["operationId"])
 		}
 	}
-	objectTransferMethods := []string{"ReadSnapshotObject", "RecordBackupTarget", "GetRestoreState", "BeginRestore", "CommitRestoreShard", "CompleteRestore", "RecordImport",
+	objectTransferMethods := []string{"ReadSnapshotObject", "RecordBackupTarget", "GetRestoreState", "BeginRestore", "CommitRestoreShard", "CompleteRestore", "CompleteSwitch", "RecordImport",
 		"GetImportHistory", "UpdateImportHistory"}
 	for _, method := range veclogv1.Veclog_ServiceDesc.Methods {
 		require.Equal(t, !slices.Contains(objectTransferMethods, method.MethodName), slices.Contains(operationIDs, any(method.MethodName)), method.MethodName)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -160,6 +161,12 @@ func (f *feedFollower) followFeed(ctx context.Context, api *client.Client, rando
 		f.query.Limit = []int{1, 20, 1000}[random.IntN(3)]
 		page, err := api.Changes(ctx, f.name, f.query, options...)
 		if failure, _ := errors.AsType[*client.Error](err); failure != nil && failure.Retryable {
+			continue
+		} else if failure != nil && strings.Contains(failure.Message, "is retired") {
+			// The feed of a retired collection ends with this error instead of a page that has caught up.
+			if isLast {
+				return nil
+			}
 			continue
 		} else if err != nil {
 			return err

@@ -11,7 +11,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/format/changecursor"
 )
 
 const (
@@ -55,11 +57,17 @@ func (s *session) readPages(ctx context.Context, index int, pages chan<- timedPa
 	for {
 		page, err := retryCall(ctx, s.mirror, "read the source's changes", func() (page timedPage, err error) {
 			page.readTime = time.Now()
-			page.ChangePage, err = s.mirror.source.Changes(ctx, s.mirror.config.SourceName, query, listStrongReadOptions(s.source)...)
+			// With an expected ID, a read through an alias would stay on an earlier target, and report that as caught up.
+			page.ChangePage, err = s.mirror.source.Changes(ctx, s.sourceName, query, client.WithStrongConsistency(), client.WithoutSessionPositions())
 			return page, err
 		})
 		if err != nil {
 			return s.explainReadError(ctx, err)
+		}
+		if cursor, err := changecursor.Decode(page.NextCursor); err != nil {
+			return err
+		} else if id := shard.FormatCollectionID(cursor.CollectionID); id != s.source.ID {
+			return fmt.Errorf("%w: %q has the ID %s, expected %s", errSourceReplaced, s.sourceName, id, s.source.ID)
 		}
 		select {
 		case pages <- page:
@@ -76,7 +84,7 @@ func (s *session) readPages(ctx context.Context, index int, pages chan<- timedPa
 
 // explainReadError returns errSourceReplaced if that is why a read of the source has failed with err, and otherwise err.
 func (s *session) explainReadError(ctx context.Context, err error) error {
-	if _, describeErr := s.mirror.describeSource(ctx, s.mirror.config.SourceName, s.source.ID); errors.Is(describeErr, errSourceReplaced) {
+	if _, describeErr := s.describeSource(ctx); errors.Is(describeErr, errSourceReplaced) {
 		return describeErr
 	}
 	return err

@@ -1,8 +1,10 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
@@ -11,7 +13,8 @@ import (
 
 const indexPollInterval = time.Second
 
-// copyIndexes gives the target each index that only the source has. isReady is false while one of the target's is still being built.
+// copyIndexes gives the target each index of the source, with the same text settings and at least the same recall target. It drops
+// no index that only the target has. isReady is false while one of the copied indexes is still being built.
 func (s *session) copyIndexes(ctx context.Context) (isReady bool, _ error) {
 	return retryCall(ctx, s.mirror, "copy the index settings", func() (bool, error) {
 		isVectorIndexReady, err := s.copyVectorIndex(ctx)
@@ -24,13 +27,17 @@ func (s *session) copyIndexes(ctx context.Context) (isReady bool, _ error) {
 }
 
 func (s *session) copyTextIndex(ctx context.Context) (isReady bool, _ error) {
-	original, err := s.mirror.source.DescribeTextIndex(ctx, s.mirror.config.SourceName)
+	original, err := s.mirror.source.DescribeTextIndex(ctx, s.sourceName)
 	if errors.Is(err, client.ErrNotFound) {
 		return true, nil
 	} else if err != nil {
 		return false, err
 	}
 	copied, err := s.mirror.target.DescribeTextIndex(ctx, s.target.Name)
+	if err == nil && (copied.Language != original.Language || !slices.Equal(copied.Attributes, original.Attributes)) {
+		s.mirror.config.Logger.Warn("replacing the target's text index", "attributes", original.Attributes, "language", original.Language)
+		err = cmp.Or(s.mirror.target.DropTextIndex(ctx, s.target.Name), client.ErrNotFound)
+	}
 	if errors.Is(err, client.ErrNotFound) {
 		copied, err = s.mirror.target.CreateTextIndex(ctx, s.target.Name, client.TextIndexOptions{Attributes: original.Attributes, Language: original.Language})
 	}
@@ -38,14 +45,14 @@ func (s *session) copyTextIndex(ctx context.Context) (isReady bool, _ error) {
 }
 
 func (s *session) copyVectorIndex(ctx context.Context) (isReady bool, _ error) {
-	original, err := s.mirror.source.DescribeIndex(ctx, s.mirror.config.SourceName)
+	original, err := s.mirror.source.DescribeIndex(ctx, s.sourceName)
 	if errors.Is(err, client.ErrNotFound) {
 		return true, nil
 	} else if err != nil {
 		return false, err
 	}
 	copied, err := s.mirror.target.DescribeIndex(ctx, s.target.Name)
-	if errors.Is(err, client.ErrNotFound) {
+	if errors.Is(err, client.ErrNotFound) || err == nil && copied.TargetRecall < original.TargetRecall {
 		copied, err = s.mirror.target.CreateIndex(ctx, s.target.Name, client.IndexOptions{TargetRecall: original.TargetRecall})
 	}
 	if err != nil || copied.State != client.IndexUntrained {
@@ -58,7 +65,7 @@ func (s *session) copyVectorIndex(ctx context.Context) (isReady bool, _ error) {
 // waitForIndexes returns once the target can serve the searches of the source at a similar cost.
 func (s *session) waitForIndexes(ctx context.Context) error {
 	for pollCount := 0; ; pollCount++ {
-		if isReady, err := s.copyIndexes(ctx); isReady || err != nil {
+		if isReady, err := s.copySettings(ctx); isReady || err != nil {
 			return err
 		}
 		if pollCount == 1 {

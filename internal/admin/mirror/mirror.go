@@ -13,7 +13,7 @@
 //  2. The next session resumes from the older checkpoint, and reads a replica that has applied only k=1.
 //  3. It writes k=1 over k=2.
 //
-// journal/mirror-protocol.md has the alternatives.
+// Package writestate decides which source may write to which target. journal/mirror-protocol.md has the alternatives.
 package mirror
 
 import (
@@ -26,13 +26,14 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/writestate"
 )
 
 const (
 	// DefaultPartCount is the default of Config.PartCount.
 	DefaultPartCount = 8
-	// DefaultFenceTimeout is below client.DefaultTimeout, so that the writes outlast a switch that fails.
-	DefaultFenceTimeout = 20 * time.Second
+	// DefaultFenceTimeout is the default of Config.FenceTimeout.
+	DefaultFenceTimeout = writestate.DefaultFenceTimeout
 )
 
 // Config describes one mirror.
@@ -76,8 +77,10 @@ type Mirror struct {
 }
 
 var (
-	errSourceReplaced = errors.New("the source has a new ID")
-	errSuperseded     = errors.New("this mirror no longer owns its target")
+	errSourceReplaced = errors.New("the source was replaced")
+	// errClaimFailed means that only new descriptions can tell whether the claim is still allowed.
+	errClaimFailed = errors.New("the target is not claimed yet")
+	errSuperseded  = errors.New("this mirror no longer owns its target")
 )
 
 // New returns a mirror that has not connected yet.
@@ -105,12 +108,21 @@ func (m *Mirror) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer m.target.Close()
-	for discardsCheckpoint := false; ; {
+	for discardsCheckpoint, wasWaiting := false, false; ; {
 		err := m.runSession(ctx, discardsCheckpoint)
-		if discardsCheckpoint = errors.Is(err, client.ErrCursorExpired); !discardsCheckpoint && !errors.Is(err, errSourceReplaced) {
+		isWaiting := errors.Is(err, writestate.ErrSwitchIsRunning)
+		switch {
+		case errors.Is(err, errClaimFailed):
+			m.config.Logger.Warn("retrying", "step", "claim the target", "error", err)
+		case errors.Is(err, client.ErrCursorExpired) || errors.Is(err, errSourceReplaced):
+			discardsCheckpoint = errors.Is(err, client.ErrCursorExpired)
+			m.config.Logger.Warn("reading the source again", "cause", err)
+		case !isWaiting:
 			return err
+		case !wasWaiting:
+			m.config.Logger.Warn("waiting for the end of a switch", "cause", err)
 		}
-		m.config.Logger.Warn("reading the source again", "cause", err)
+		wasWaiting = isWaiting
 		if err := wait.Sleep(ctx, checkpointInterval); err != nil {
 			return err
 		}
@@ -153,11 +165,11 @@ func (m *Mirror) describeCollection(ctx context.Context, c *client.Client, name 
 	return retryCall(ctx, m, fmt.Sprintf("describe %q", name), func() (client.Collection, error) { return c.DescribeCollection(ctx, name) })
 }
 
-// describeSource returns errSourceReplaced unless name still resolves to the collection with expectedID.
-func (m *Mirror) describeSource(ctx context.Context, name, expectedID string) (client.Collection, error) {
-	current, err := m.describeCollection(ctx, m.source, name)
-	if errors.Is(err, client.ErrNotFound) || err == nil && current.ID != expectedID {
-		return current, fmt.Errorf("%w: %q no longer has the ID %s", errSourceReplaced, name, expectedID)
+// describeCollectionWithID describes the collection with the name of expected, and returns an error unless that still has its ID.
+func (m *Mirror) describeCollectionWithID(ctx context.Context, c *client.Client, expected client.Collection) (client.Collection, error) {
+	current, err := m.describeCollection(ctx, c, expected.Name)
+	if err == nil && current.ID != expected.ID {
+		return current, fmt.Errorf("%q has the ID %s, expected %s", expected.Name, current.ID, expected.ID)
 	}
 	return current, err
 }

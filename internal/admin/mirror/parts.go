@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
@@ -19,12 +20,14 @@ type partState struct {
 	// The target has every write of the part that was acknowledged before copiedTime, which is zero until the part has caught up.
 	copiedTime     time.Time
 	remainingCount uint64
+	// advanceTime is that of the last page, or of the table's creation.
+	advanceTime time.Time
 }
 
 func newPartTable(cursors []string) *partTable {
 	t := &partTable{changed: make(chan struct{})}
 	for _, cursor := range cursors {
-		t.parts = append(t.parts, partState{cursor: cursor})
+		t.parts = append(t.parts, partState{cursor: cursor, advanceTime: time.Now()})
 	}
 	return t
 }
@@ -34,6 +37,7 @@ func (t *partTable) advance(index int, page timedPage) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	part := &t.parts[index]
+	part.advanceTime = time.Now()
 	if part.cursor, part.remainingCount = page.NextCursor, page.RemainingCount; page.IsCaughtUp {
 		part.copiedTime = page.readTime
 	}
@@ -48,6 +52,13 @@ func (t *partTable) listCursors() (cursors []string) {
 		cursors = append(cursors, part.cursor)
 	}
 	return cursors
+}
+
+// getAdvanceTime returns the earliest advanceTime.
+func (t *partTable) getAdvanceTime() time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.MinFunc(t.parts, func(a, b partState) int { return a.advanceTime.Compare(b.advanceTime) }).advanceTime
 }
 
 // getProgress returns the earliest copiedTime, and the sum of the remaining counts.

@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/writestate"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 )
@@ -22,6 +23,8 @@ import (
 const (
 	// checkpointInterval is also the time within which a session notices a promotion, another mirror, or a new source ID.
 	checkpointInterval = time.Second
+	// settingsInterval separates the comparisons of the indexes and the snapshot schedule.
+	settingsInterval = 5 * time.Second
 	// cleanupTimeout bounds each call that follows the end of a session's context.
 	cleanupTimeout = 10 * time.Second
 )
@@ -30,45 +33,65 @@ const (
 type session struct {
 	mirror         *Mirror
 	source, target client.Collection
-	producerID     record.ProducerID
+	// sourceName resolves to source. It may be an alias, which is all that the API key needs to cover.
+	sourceName string
+	producerID record.ProducerID
 	// writer has producerID.
 	writer *client.Client
 	parts  *partTable
 	// writeMutex is held shared during the write of a page, and exclusively while extra keys are checked and deleted.
 	writeMutex        sync.RWMutex
 	extraKeysPosition atomic.Pointer[string]
-	// checkedRetention is the longest retention that raiseRetention has seen. It belongs to the task that checks the source.
-	checkedRetention time.Duration
+	// settingsMutex is held during copySettings.
+	settingsMutex   sync.Mutex
+	scheduleWarning sync.Once
+	// fence is nil until a switch tries to fence the source. It belongs to runToGoal until followSource has returned.
+	fence *sourceFence
 	// lastWriteTime is when the last write to the target succeeded, or when the session began.
 	lastWriteTime atomic.Pointer[time.Time]
 }
 
 var errGoalReached = errors.New("the session has reached its end")
 
-func (m *Mirror) runSession(ctx context.Context, discardsCheckpoint bool) error {
-	source, err := m.waitForSource(ctx)
-	if err != nil {
-		return err
-	}
-	if err := requireTombstoneRetention("source", source); err != nil {
-		return err
-	}
-	target, err := m.ensureTarget(ctx, source)
-	if err != nil {
+func (m *Mirror) runSession(ctx context.Context, discardsCheckpoint bool) (err error) {
+	s := &session{mirror: m, producerID: record.NewMirrorProducerID()}
+	if err := s.describeCollections(ctx); err != nil {
 		return err
 	}
 	if m.config.SwitchAlias != "" {
-		if hasSwitched(source, target) {
-			return m.promoteTarget(ctx, source, target)
+		if isCommitted, err := s.resumeSwitch(ctx); isCommitted {
+			return err
 		}
-		if err := m.checkSwitch(ctx, source, target); err != nil {
+		if _, err := m.checkSwitch(ctx, s.source, s.target); err != nil {
 			return err
 		}
 	}
-	s := &session{mirror: m, source: source, producerID: record.NewMirrorProducerID()}
-	if s.target, err = m.claimTarget(ctx, source, target, s.producerID[:]); err != nil {
+	if err := s.claimTarget(ctx); err != nil {
 		return err
 	}
+	if err = s.copySource(ctx, discardsCheckpoint); m.config.SwitchAlias == "" {
+		return err
+	}
+	return s.endSwitch(ctx, err)
+}
+
+// resumeSwitch reports whether an earlier run has committed the switch, and then finishes it.
+func (s *session) resumeSwitch(ctx context.Context) (isCommitted bool, _ error) {
+	m, state := s.mirror, s.source.WriteState
+	switch {
+	case state.Mode == client.Retired && state.PeerID == s.target.ID:
+		return true, m.finishSwitch(ctx, s.source, s.target, time.Now().Add(maxStaleness), false)
+	case s.source.ID == s.target.ID && s.sourceName == m.config.SwitchAlias && s.sourceName != s.target.Name &&
+		state.Mode == client.Writable && len(s.target.PredecessorIDs) > 0:
+		// The command names its source by the alias that has moved.
+		return true, m.finishSwitch(ctx, s.source, s.target, time.Time{}, true)
+	}
+	return false, nil
+}
+
+// copySource follows the source once the session has claimed its target.
+func (s *session) copySource(ctx context.Context, discardsCheckpoint bool) (err error) {
+	m := s.mirror
 	writerConfig := m.config.Target
 	writerConfig.MirrorProducerID = s.producerID
 	if s.writer, err = client.New(writerConfig); err != nil {
@@ -79,38 +102,14 @@ func (m *Mirror) runSession(ctx context.Context, discardsCheckpoint bool) error 
 		return err
 	}
 	m.session.Store(s)
-	if err := s.followSource(ctx); err != nil || m.config.SwitchAlias == "" {
-		return err
-	}
-	return s.completeSwitch(ctx)
-}
-
-// waitForSource describes the source. After the first session it waits for a missing one, which a restore or an undrop may bring back.
-func (m *Mirror) waitForSource(ctx context.Context) (client.Collection, error) {
-	previous := m.session.Load()
-	for isReported := false; ; isReported = true {
-		if previous != nil {
-			if _, err := previous.recordCheckpoint(ctx, nil); err != nil {
-				return client.Collection{}, err
-			}
-		}
-		source, err := m.describeCollection(ctx, m.source, m.config.SourceName)
-		if !errors.Is(err, client.ErrNotFound) || previous == nil || m.config.UntilCaughtUp || m.config.SwitchAlias != "" {
-			return source, err
-		}
-		if !isReported {
-			m.config.Logger.Warn("waiting for the source, which was dropped; the target keeps its rows")
-		}
-		if err := wait.Sleep(ctx, checkpointInterval); err != nil {
-			return source, err
-		}
-	}
+	return s.followSource(ctx)
 }
 
 // recordCheckpoint stores checkpoint unless it is nil, and returns the stored one.
 func (s *session) recordCheckpoint(ctx context.Context, checkpoint *veclogv1.MirrorCheckpoint) (*veclogv1.MirrorCheckpoint, error) {
 	request := &veclogv1.RecordMirrorCheckpointRequest{Collection: s.target.Name, ExpectedId: s.target.ID, MirrorProducerId: s.producerID[:], Checkpoint: checkpoint}
 	stored, err := retryCall(ctx, s.mirror, "record the checkpoint", func() (*veclogv1.MirrorCheckpoint, error) {
+		request.IsStalled = checkpoint != nil && time.Since(s.parts.getAdvanceTime()) >= writestate.MirrorTimeout
 		return s.mirror.target.RecordMirrorCheckpoint(ctx, request)
 	})
 	if errors.Is(err, client.ErrConflict) {
@@ -142,10 +141,7 @@ func (s *session) loadCheckpoint(ctx context.Context, discardsCheckpoint bool) e
 	s.parts = newPartTable(checkpoint.Cursors)
 	s.extraKeysPosition.Store(&checkpoint.ExtraKeysPosition)
 	s.lastWriteTime.Store(new(time.Now()))
-	if err := s.raiseRetention(ctx, s.source); err != nil {
-		return err
-	}
-	_, err = s.copyIndexes(ctx)
+	_, err = s.copySettings(ctx)
 	return err
 }
 
@@ -158,23 +154,27 @@ func (s *session) saveCheckpoint(ctx context.Context) error {
 func (s *session) followSource(ctx context.Context) error {
 	tasks, taskCtx := errgroup.WithContext(ctx)
 	// A task's error is the cause of taskCtx. Each check has a task of its own, because one cluster can be unreachable alone.
-	repeatCheck := func(check func() error) {
+	repeatCheck := func(interval time.Duration, check func() error) {
 		tasks.Go(func() (err error) {
 			for err == nil {
-				if err = wait.Sleep(taskCtx, checkpointInterval); err == nil {
+				if err = wait.Sleep(taskCtx, interval); err == nil {
 					err = check()
 				}
 			}
 			return err
 		})
 	}
-	repeatCheck(func() error { return s.saveCheckpoint(taskCtx) })
-	repeatCheck(func() error {
-		source, err := s.mirror.describeSource(taskCtx, s.mirror.config.SourceName, s.source.ID)
-		if err != nil {
+	repeatCheck(checkpointInterval, func() error { return s.saveCheckpoint(taskCtx) })
+	repeatCheck(checkpointInterval, func() error {
+		source, err := s.describeSource(taskCtx)
+		if err != nil || source.TombstoneRetention <= s.source.TombstoneRetention {
 			return err
 		}
 		return s.raiseRetention(taskCtx, source)
+	})
+	repeatCheck(settingsInterval, func() error {
+		_, err := s.copySettings(taskCtx)
+		return err
 	})
 	for index := range s.parts.listCursors() {
 		s.startPart(taskCtx, tasks, index)
@@ -204,13 +204,13 @@ func (s *session) runToGoal(ctx context.Context) error {
 		err = s.deleteExtraKeys(ctx)
 	}
 	if err == nil {
-		err = s.copySnapshotSchedule(ctx)
+		_, err = s.copySettings(ctx)
 	}
 	switch config := s.mirror.config; {
 	case err != nil:
 		return err
 	case config.SwitchAlias != "":
-		return cmp.Or(s.retireSource(ctx), errGoalReached)
+		return cmp.Or(s.prepareSwitch(ctx), errGoalReached)
 	case config.UntilCaughtUp:
 		return errGoalReached
 	}

@@ -7,19 +7,27 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/writestate"
 )
 
-// A switch has four steps. It fences the source, copies the source's last changes, retires the source, and then promotes the
-// target together with the alias. A rerun continues from any step. Until the third, promoting the source cancels the switch.
+// A switch first checks and prepares all that it can while the source accepts writes. It then fences the source, copies and flushes
+// the last changes, and commits. Within one cluster the commit is a single call. Between clusters it is the retirement of the
+// source, which the promotion of the target follows (successor.go). Until the commit, promoting the source cancels the switch,
+// and the source's cluster does that by itself after the fence timeout.
 //
-// Invariant: a source is retired only if its successor has every write that the source has acknowledged. The third step
+// Invariant: a source is retired only if its successor has every write that the source has acknowledged. The commit
 // therefore requires the epoch of the fence, which every promotion ends:
 //
 //  1. A mirror fences the source, copies it, and is paused.
-//  2. The operator promotes the source, which acknowledges more writes.
+//  2. The source is promoted, and acknowledges more writes.
 //  3. The mirror resumes. If it could retire the source and switch the alias now, those writes would be lost.
 
 const (
@@ -29,73 +37,74 @@ const (
 	maxLagBeforeFence = time.Second
 )
 
-// hasSwitched reports whether an earlier run has stored the promotion of target.
-func hasSwitched(source, target client.Collection) bool {
-	isSuccessor := source.ID == target.ID || source.WriteState.Mode == client.Retired && source.WriteState.PeerID == target.ID
-	return isSuccessor && target.WriteState.Mode == client.Writable && target.WriteState.Epoch != 0
+// sourceFence is the attempt of one session to stop the writes of its source.
+type sourceFence struct {
+	deadline time.Time
+	// source is the last description of the source. It has the session's fence once isCommitted is set.
+	source                     client.Collection
+	isCommitted, isSourceLocal bool
 }
 
-// checkSwitch returns an error if the switch could not be completed, before the source is fenced.
-func (m *Mirror) checkSwitch(ctx context.Context, source, target client.Collection) error {
-	if state := source.WriteState; state.Mode == client.Standby || state.Mode != client.Writable && state.PeerID != target.ID {
-		return fmt.Errorf("source %q is %s with the peer %q (ID %s); a switch to %q needs `veclog collection promote` on the source first",
-			source.Name, state.Mode, state.Peer, state.PeerID, target.Name)
-	}
-	isAvailable, err := m.isAliasAvailable(ctx, source, target)
-	if err == nil && !isAvailable {
-		return fmt.Errorf("--switch-alias %q is the name of a collection, or an alias of another collection than the source", m.config.SwitchAlias)
-	}
-	return err
+func (m *Mirror) getFenceTimeout() time.Duration {
+	return cmp.Or(m.config.FenceTimeout, DefaultFenceTimeout)
 }
 
-// isAliasAvailable reports whether the alias is missing, or names source or target.
-func (m *Mirror) isAliasAvailable(ctx context.Context, source, target client.Collection) (bool, error) {
-	named, err := m.describeCollection(ctx, m.target, m.config.SwitchAlias)
-	if errors.Is(err, client.ErrNotFound) {
-		return true, nil
-	}
-	return named.Name != m.config.SwitchAlias && (named.ID == source.ID || named.ID == target.ID), err
-}
-
-// retireSource runs the first three steps. Unless it or another switch succeeds, it leaves the source writable.
-func (s *session) retireSource(ctx context.Context) error {
-	if s.source.WriteState.Mode == client.Writable {
-		if err := s.waitForIndexes(ctx); err != nil {
-			return err
-		}
-		if err := s.waitForLowLag(ctx); err != nil {
-			return err
-		}
-		if err := s.mirror.checkSwitch(ctx, s.source, s.target); err != nil {
-			return err
-		}
-	}
-	timeout := cmp.Or(s.mirror.config.FenceTimeout, DefaultFenceTimeout)
-	fenceCtx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("the switch has not copied the last changes within --fence-timeout %s", timeout))
-	defer cancel()
-	_, err := retryCall(fenceCtx, s.mirror, "switch", func() (struct{}, error) { return struct{}{}, s.copyUnderFence(fenceCtx) })
+// checkSwitch returns the errors that a switch would otherwise meet under the fence, and whether source is in the target's cluster.
+func (m *Mirror) checkSwitch(ctx context.Context, source, target client.Collection) (isSourceLocal bool, _ error) {
+	parsedSource, parsedTarget, err := parseCollections(source, target)
 	if err == nil {
-		return nil
+		_, err = writestate.Fence(parsedSource, parsedTarget, 0)
 	}
-	if fenceCtx.Err() != nil {
-		err = context.Cause(fenceCtx)
+	if err != nil {
+		return false, err
 	}
-	deadline, _ := fenceCtx.Deadline()
-	if ctx = context.WithoutCancel(ctx); !errors.Is(err, client.ErrAccessDenied) && (!errors.Is(err, errSuperseded) || !s.waitForEndOfFence(ctx, deadline)) {
-		s.cancelSwitch(ctx)
+	request := m.buildSwitchRequest(source, target)
+	request.ValidateOnly = true
+	response, err := retryCall(ctx, m, "check the switch", func() (*veclogv1.CompleteSwitchResponse, error) { return m.target.CompleteSwitch(ctx, request) })
+	if status.Code(err) == codes.Unimplemented {
+		return false, fmt.Errorf("--switch-alias needs feature version 6 in the target's cluster; upgrade it first: %w", err)
 	}
-	return err
+	return response.GetIsSourceLocal(), err
 }
 
-// waitForEndOfFence gives the mirror that has taken over until deadline to continue the switch. It may have no --switch-alias.
-func (s *session) waitForEndOfFence(ctx context.Context, deadline time.Time) (hasEnded bool) {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	return wait.PollUntil(ctx, pollInterval, func() bool {
-		source, err := s.mirror.describeSource(ctx, s.source.Name, s.source.ID)
-		return errors.Is(err, errSourceReplaced) || err == nil && source.WriteState.Mode != client.Fenced
-	}) == nil
+func (m *Mirror) buildSwitchRequest(source, target client.Collection) *veclogv1.CompleteSwitchRequest {
+	return &veclogv1.CompleteSwitchRequest{
+		Collection: target.Name, ExpectedId: target.ID, ExpectedEpoch: target.WriteState.Epoch, Source: encodeCollection(source), Alias: m.config.SwitchAlias,
+	}
 }
+
+// prepareSwitch returns nil once the source is fenced and the target can replace it. endSwitch must follow, also after an error.
+func (s *session) prepareSwitch(ctx context.Context) error {
+	// This flush leaves little for the one under the fence.
+	for _, step := range []func(context.Context) error{s.waitForIndexes, s.flushTarget, s.waitForLowLag} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	source, err := s.describeSource(ctx)
+	if err != nil {
+		return err
+	}
+	isSourceLocal, err := s.mirror.checkSwitch(ctx, source, s.target)
+	if err != nil {
+		return err
+	}
+	s.fence = &sourceFence{deadline: time.Now().Add(s.mirror.getFenceTimeout()), source: source, isSourceLocal: isSourceLocal}
+	return s.runUnderFence(ctx, s.copyUnderFence)
+}
+
+// runUnderFence gives step the deadline of the fence.
+func (s *session) runUnderFence(ctx context.Context, step func(context.Context) error) error {
+	cause := fmt.Errorf("the switch has not copied and flushed the last changes within --fence-timeout %s", s.mirror.getFenceTimeout())
+	ctx, cancel := context.WithDeadlineCause(ctx, s.fence.deadline, cause)
+	defer cancel()
+	if err := step(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+func (s *session) flushTarget(ctx context.Context) error { return s.mirror.flushTarget(ctx, s.target) }
 
 // waitForLowLag returns once a round of copying is short, or no shorter than the round before it.
 func (s *session) waitForLowLag(ctx context.Context) error {
@@ -110,92 +119,116 @@ func (s *session) waitForLowLag(ctx context.Context) error {
 	}
 }
 
-// copyUnderFence continues from the stored state of the source, so it can be repeated after any error.
 func (s *session) copyUnderFence(ctx context.Context) error {
-	source, err := s.mirror.describeSource(ctx, s.source.Name, s.source.ID)
-	if err != nil {
+	s.mirror.config.Logger.Info("fencing the source; its writes wait until the switch has ended")
+	if err := s.fenceSource(ctx); err != nil {
 		return err
-	}
-	state := source.WriteState
-	if state.Epoch != s.source.WriteState.Epoch && (state.Mode == client.Writable || state.Mode == client.Standby || state.PeerID != s.target.ID) {
-		return fmt.Errorf("another command has made source %q %s, which cancels the switch", source.Name, state.Mode)
-	}
-	changeSource := func(mode client.WriteMode) (err error) {
-		request := &veclogv1.SetWriteStateRequest{Mode: string(mode), Peer: s.target.Name, PeerId: s.target.ID}
-		source.WriteState, err = setWriteState(ctx, s.mirror.source, source, request)
-		return err
-	}
-	if state.Mode != client.Retired {
-		s.mirror.config.Logger.Info("fencing the source; its writes wait until the switch has ended")
-		if err := changeSource(client.Fenced); err != nil {
-			return err
-		}
 	}
 	if err := s.parts.waitUntilCopied(ctx, time.Now()); err != nil {
 		return err
 	}
-	// After the retirement only the promotion is left, so the target's cluster must be reachable and this session its owner.
-	if err := s.saveCheckpoint(ctx); err != nil || state.Mode == client.Retired {
+	steps, stepCtx := errgroup.WithContext(ctx)
+	// A flush of the source may have confirmed any of the copied rows.
+	steps.Go(func() error { return s.flushTarget(stepCtx) })
+	steps.Go(func() error { return s.waitForIndexes(stepCtx) })
+	if err := steps.Wait(); err != nil {
 		return err
 	}
-	return changeSource(client.Retired)
+	// Between clusters only the promotion follows the commit, so the target must be reachable and this session its owner.
+	return s.saveCheckpoint(ctx)
 }
 
-// cancelSwitch makes the source writable, unless it is retired. That also ends any attempt of the fence that is still in transit.
-func (s *session) cancelSwitch(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
-	defer cancel()
-	state, err := retryCall(ctx, s.mirror, "cancel the switch", func() (client.WriteState, error) {
-		source, err := s.mirror.describeSource(ctx, s.source.Name, s.source.ID)
-		if state := source.WriteState; err != nil || state.Mode != client.Writable && (state.Mode != client.Fenced || state.PeerID != s.target.ID) {
-			return state, err
+// fenceSource replaces the fence of an earlier switch to the same target, which can then no longer commit.
+func (s *session) fenceSource(ctx context.Context) error {
+	fence := s.fence
+	for {
+		request := &veclogv1.SetWriteStateRequest{
+			Mode: string(client.Fenced), Peer: s.target.Name, PeerId: s.target.ID, FenceTimeout: durationpb.New(s.mirror.getFenceTimeout()),
 		}
-		return setWriteState(ctx, s.mirror.source, source, &veclogv1.SetWriteStateRequest{Mode: string(client.Writable)})
-	})
-	switch logger := s.mirror.config.Logger; {
-	case err != nil:
-		logger.Error("the source may still be fenced; run this command again, or cancel the switch with `veclog collection promote`", "source", s.source.Name, "error", err)
-	case state.Mode == client.Retired:
-		logger.Error("the source is retired and accepts no writes; run this command again to complete the switch", "source", s.source.Name)
-	default:
-		logger.Warn("the switch is canceled", "source", s.source.Name, "mode", state.Mode)
+		state, err := retryCall(ctx, s.mirror, "fence the source", func() (client.WriteState, error) {
+			return setWriteState(ctx, s.mirror.source, fence.source, request)
+		})
+		if err == nil {
+			fence.source.WriteState, fence.isCommitted = state, true
+			return nil
+		} else if !errors.Is(err, client.ErrConflict) {
+			return err
+		}
+		// An earlier attempt, another switch or the fence timeout has changed the epoch. The cluster refuses any other mode again.
+		current, describeErr := s.describeSource(ctx)
+		if describeErr != nil || current.WriteState.Epoch == fence.source.WriteState.Epoch {
+			return cmp.Or(describeErr, err)
+		}
+		fence.source = current
 	}
 }
 
-// completeSwitch runs the last step. It ignores an interrupt at first, because no collection accepts writes until it has ended.
-func (s *session) completeSwitch(ctx context.Context) error {
-	delayedCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(cleanupTimeout, cancel) })()
-	// A read through the alias ignores the source's tokens, so a client sees its own last write only once every read does.
-	err := wait.Sleep(delayedCtx, time.Until(s.lastWriteTime.Load().Add(maxStaleness)))
+// endSwitch commits the switch if copyErr, the result of followSource, is nil. Unless the source is then retired, it cancels the switch.
+func (s *session) endSwitch(ctx context.Context, copyErr error) error {
+	err := copyErr
 	if err == nil {
-		err = s.mirror.promoteTarget(delayedCtx, s.source, s.target)
+		err = s.runUnderFence(ctx, s.commitSwitch)
 	}
-	if err != nil {
-		return fmt.Errorf("source %q is retired; run this command again to complete the switch: %w", s.source.Name, err)
+	mayBeFenced := s.fence != nil && (s.fence.isCommitted || !errors.Is(err, client.ErrAccessDenied))
+	if err != nil && (!mayBeFenced || !s.cancelSwitch(ctx)) {
+		s.releaseTarget(ctx)
+		return err
 	}
-	return nil
+	return s.mirror.finishSwitch(ctx, s.source, s.target, s.getVisibilityTime(), err == nil && s.fence.isSourceLocal)
 }
 
-// promoteTarget promotes target if it still has the described write state, and repeats a promotion that is already stored.
-// It sets the alias in the same step.
-func (m *Mirror) promoteTarget(ctx context.Context, source, target client.Collection) error {
-	_, err := retryCall(ctx, m, "promote the target", func() (state client.WriteState, _ error) {
-		current, err := m.describeCollection(ctx, m.target, target.Name)
-		if err != nil {
-			return state, err
-		}
-		if current.WriteState.Mode == client.Writable {
-			target.WriteState = current.WriteState
-		}
-		isAvailable, err := m.isAliasAvailable(ctx, source, target)
-		if err != nil {
-			return state, err
-		} else if !isAvailable {
-			return state, fmt.Errorf("alias %q has been switched to another collection", m.config.SwitchAlias)
-		}
-		return setWriteState(ctx, m.target, target, &veclogv1.SetWriteStateRequest{Mode: string(client.Writable), SwitchAlias: m.config.SwitchAlias})
+// getVisibilityTime returns the time from which every read of the target sees the copied writes. No read through the alias may
+// reach the target earlier, because it ignores the source's tokens and could return to an earlier state.
+func (s *session) getVisibilityTime() time.Time { return s.lastWriteTime.Load().Add(maxStaleness) }
+
+func (s *session) commitSwitch(ctx context.Context) error {
+	m, source := s.mirror, s.fence.source
+	if !s.fence.isSourceLocal {
+		_, err := retryCall(ctx, m, "retire the source", func() (client.WriteState, error) { return m.retireSource(ctx, source, s.target, true) })
+		return err
+	}
+	if err := wait.Sleep(ctx, time.Until(s.getVisibilityTime())); err != nil {
+		return err
+	}
+	_, err := retryCall(ctx, m, "complete the switch", func() (*veclogv1.CompleteSwitchResponse, error) {
+		return m.target.CompleteSwitch(ctx, m.buildSwitchRequest(source, s.target))
 	})
 	return err
+}
+
+// cancelSwitch makes the source writable, unless another command has changed it, and so ends every attempt that is still in transit.
+// It reports whether the source turns out to be retired in favor of the target.
+func (s *session) cancelSwitch(ctx context.Context) (isRetired bool) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	for logger := s.mirror.config.Logger; ; {
+		source, err := s.mirror.describeCollectionWithID(ctx, s.mirror.source, s.source)
+		state := source.WriteState
+		mayBeOwnFence := !s.fence.isCommitted && state.Mode == client.Fenced && state.PeerID == s.target.ID
+		if err == nil && (state.Epoch == s.fence.source.WriteState.Epoch || mayBeOwnFence) {
+			state, err = setWriteState(ctx, s.mirror.source, source, &veclogv1.SetWriteStateRequest{Mode: string(client.Writable)})
+		}
+		switch {
+		case ctx.Err() == nil && (isRetryable(err) || errors.Is(err, client.ErrConflict)) && wait.Sleep(ctx, pollInterval) == nil:
+			continue
+		case err != nil:
+			logger.Error("a fence of the source lasts until its timeout; if `veclog status` then reports the switch, run this command again",
+				"source", s.source.Name, "error", err)
+		case state.Mode == client.Retired && state.PeerID == s.target.ID:
+			return true
+		default:
+			logger.Warn("the switch is canceled", "source", s.source.Name, "mode", state.Mode)
+		}
+		return false
+	}
+}
+
+// releaseTarget lets a mirror without a switch claim the target at once, instead of after writestate.MirrorTimeout.
+func (s *session) releaseTarget(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	request := &veclogv1.SetWriteStateRequest{Mode: string(client.Standby), Peer: s.target.WriteState.Peer, PeerId: s.source.ID, MirrorProducerId: s.producerID[:]}
+	if _, err := setWriteState(ctx, s.mirror.target, s.target, request); err != nil && !errors.Is(err, client.ErrConflict) {
+		s.mirror.config.Logger.Warn("the target may still be reserved for this switch", "timeout", writestate.MirrorTimeout, "error", err)
+	}
 }

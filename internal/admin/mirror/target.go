@@ -9,26 +9,41 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/writestate"
 )
 
-// ensureTarget returns the target, which it creates if it is missing.
-func (m *Mirror) ensureTarget(ctx context.Context, source client.Collection) (client.Collection, error) {
-	requested := m.config.TargetSchema
-	target, err := m.describeCollection(ctx, m.target, requested.Name)
+// describeCollections sets the source and the target, which it creates if it is missing. It describes the source last, so the
+// claim, which requires the target's epoch, rests on states that both collections have had at the same time.
+func (s *session) describeCollections(ctx context.Context) (err error) {
+	m, requested := s.mirror, s.mirror.config.TargetSchema
+	s.target, err = m.describeCollection(ctx, m.target, requested.Name)
 	// A target that disappears during a run was dropped on purpose.
-	if errors.Is(err, client.ErrNotFound) && m.session.Load() == nil {
-		schema := source
-		schema.Name, schema.ShardCount, schema.LogGroupCount = requested.Name, cmp.Or(requested.ShardCount, source.ShardCount), requested.LogGroupCount
-		schema.VectorType = cmp.Or(requested.VectorType, source.VectorType)
-		if requested.AttributeTypes != nil {
-			schema.AttributeTypes = requested.AttributeTypes
+	isMissing := errors.Is(err, client.ErrNotFound) && m.session.Load() == nil
+	if err != nil && !isMissing {
+		return err
+	}
+	if s.source, s.sourceName, err = m.resolveSource(ctx, s.target); err != nil {
+		return err
+	}
+	if err := requireTombstoneRetention("source", s.source); err != nil {
+		return err
+	}
+	if isMissing {
+		if s.target, err = m.createTarget(ctx, s.source); err != nil {
+			return err
 		}
-		target, err = retryCall(ctx, m, "create the target", func() (client.Collection, error) { return m.target.CreateStandby(ctx, schema) })
 	}
-	if err != nil {
-		return target, err
+	return checkTargetSchema(s.source, s.target, requested)
+}
+
+func (m *Mirror) createTarget(ctx context.Context, source client.Collection) (client.Collection, error) {
+	requested, schema := m.config.TargetSchema, source
+	schema.Name, schema.ShardCount, schema.LogGroupCount = requested.Name, cmp.Or(requested.ShardCount, source.ShardCount), requested.LogGroupCount
+	schema.VectorType = cmp.Or(requested.VectorType, source.VectorType)
+	if requested.AttributeTypes != nil {
+		schema.AttributeTypes = requested.AttributeTypes
 	}
-	return target, checkTargetSchema(source, target, requested)
+	return retryCall(ctx, m, "create the target", func() (client.Collection, error) { return m.target.CreateStandby(ctx, schema) })
 }
 
 func checkTargetSchema(source, target, requested client.Collection) error {
@@ -36,10 +51,16 @@ func checkTargetSchema(source, target, requested client.Collection) error {
 		return fmt.Errorf("target %q exists with %s %v, expected %v; drop it, or choose another name", target.Name, setting, actual, expected)
 	}
 	switch {
-	case target.Name != requested.Name:
-		return fmt.Errorf("target %q is an alias of %q, expected the name of a collection", requested.Name, target.Name)
+	case target.Name != requested.Name && target.WriteState.Mode != client.Standby && source.WriteState.PeerID != target.ID:
+		return fmt.Errorf("target %q is an alias of %q, which is not a standby; %s", requested.Name, target.Name, writestate.DemotionRemedy)
 	case target.Dimension != source.Dimension:
 		return describeMismatch("dimension", target.Dimension, source.Dimension)
+	case target.Metric != source.Metric:
+		return describeMismatch("metric", target.Metric, source.Metric)
+	case requested.VectorType == "" && target.VectorType != source.VectorType && target.VectorType != client.Float32 &&
+		target.WriteState.Mode == client.Standby && target.WriteState.PeerID != source.ID:
+		return fmt.Errorf("target %q has the vector_type %s, and its new source %q has %s; drop the target, or pass --vector-type %[2]s to round the vectors",
+			target.Name, target.VectorType, source.Name, source.VectorType)
 	case target.ShardCount != cmp.Or(requested.ShardCount, target.ShardCount):
 		return describeMismatch("shard_count", target.ShardCount, requested.ShardCount)
 	case target.VectorType != cmp.Or(requested.VectorType, target.VectorType):
@@ -55,28 +76,6 @@ func requireTombstoneRetention(side string, collection client.Collection) error 
 		return fmt.Errorf("%s %q has no tombstone_retention, which a mirror requires; set one with `veclog collection tombstone-retention`", side, collection.Name)
 	}
 	return nil
-}
-
-// checkTargetIsAvailable returns an error if a mirror of source could overwrite rows that another writer has put in target.
-func (m *Mirror) checkTargetIsAvailable(ctx context.Context, source, target client.Collection) error {
-	const remedy = "to replace all of its rows, run `veclog collection demote` on it first"
-	switch state := target.WriteState; {
-	case source.ID == target.ID:
-		return fmt.Errorf("source %q and target %q are the same collection", m.config.SourceName, target.Name)
-	case state.Mode == client.Standby && (state.Peer == "" || state.Peer == m.config.SourceName || state.PeerID == source.ID):
-		return nil
-	case state.Mode == client.Standby:
-		return fmt.Errorf("target %q is a standby of %q, not of %q; %s", target.Name, state.Peer, m.config.SourceName, remedy)
-	case state.Mode == client.Writable && state.Epoch != 0:
-		return fmt.Errorf("target %q has been promoted; %s", target.Name, remedy)
-	case state.Epoch != 0:
-		return fmt.Errorf("target %q is %s; %s", target.Name, state.Mode, remedy)
-	}
-	counted, err := m.countTargetRows(ctx, target)
-	if err == nil && counted.RowCount > 0 {
-		return fmt.Errorf("target %q has %d rows and is not a standby; %s", target.Name, counted.RowCount, remedy)
-	}
-	return err
 }
 
 func (m *Mirror) countTargetRows(ctx context.Context, target client.Collection) (client.CountResult, error) {
@@ -96,19 +95,49 @@ func setWriteState(ctx context.Context, c *client.Client, collection client.Coll
 	return c.SetWriteState(ctx, request)
 }
 
-// claimTarget makes target a standby whose only writer has producerID, and returns its new description.
-func (m *Mirror) claimTarget(ctx context.Context, source, target client.Collection, producerID []byte) (client.Collection, error) {
-	return retryCall(ctx, m, "claim the target", func() (client.Collection, error) {
-		current, err := m.describeCollection(ctx, m.target, target.Name)
+// encodeCollection returns the fields of collection that writestate.ParseCollection reads.
+func encodeCollection(collection client.Collection) *veclogv1.Collection {
+	state := collection.WriteState
+	return &veclogv1.Collection{Name: collection.Name, Id: collection.ID, PredecessorIds: collection.PredecessorIDs, WriteState: &veclogv1.WriteState{
+		Mode: string(state.Mode), Epoch: state.Epoch, Peer: state.Peer, PeerId: state.PeerID,
+		IsPending: state.IsPending, IsSwitching: state.IsSwitching, IsMirrorStopped: state.IsMirrorStopped,
+	}}
+}
+
+func parseCollections(source, target client.Collection) (parsedSource, parsedTarget writestate.Collection, _ error) {
+	parsedSource, sourceErr := writestate.ParseCollection(encodeCollection(source))
+	parsedTarget, targetErr := writestate.ParseCollection(encodeCollection(target))
+	return parsedSource, parsedTarget, errors.Join(sourceErr, targetErr)
+}
+
+// claimTarget makes the session the only writer of its target, if that still has the described write state.
+func (s *session) claimTarget(ctx context.Context) error {
+	m := s.mirror
+	source, target, err := parseCollections(s.source, s.target)
+	if err != nil {
+		return err
+	}
+	claim := writestate.Mirror{ProducerID: s.producerID[:], IsSwitching: m.config.SwitchAlias != ""}
+	if writestate.NeedsRowCount(target, source) {
+		counted, err := m.countTargetRows(ctx, s.target)
 		if err != nil {
-			return target, err
+			return err
 		}
-		target.WriteState = current.WriteState
-		if err := m.checkTargetIsAvailable(ctx, source, target); err != nil {
-			return target, err
-		}
-		request := &veclogv1.SetWriteStateRequest{Mode: string(client.Standby), Peer: m.config.SourceName, PeerId: source.ID, MirrorProducerId: producerID}
-		target.WriteState, err = setWriteState(ctx, m.target, target, request)
-		return target, err
+		claim.HasTargetRows = counted.RowCount > 0
+	}
+	// The cluster decides this again, unless it runs an earlier release.
+	if _, err := writestate.Claim(target, source, claim); err != nil {
+		return err
+	}
+	state, err := setWriteState(ctx, m.target, s.target, &veclogv1.SetWriteStateRequest{
+		Mode: string(client.Standby), Peer: s.sourceName, PeerId: s.source.ID, MirrorProducerId: claim.ProducerID,
+		Source: encodeCollection(s.source), HasRows: claim.HasTargetRows, IsSwitching: claim.IsSwitching,
 	})
+	if isRetryable(err) || m.hasNewEpoch(ctx, s.target, err) {
+		return fmt.Errorf("%w: %w", errClaimFailed, err)
+	} else if err != nil {
+		return fmt.Errorf("claim the target: %w", err)
+	}
+	s.target.WriteState = state
+	return nil
 }

@@ -3,6 +3,7 @@ package metastore
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -26,46 +27,67 @@ type PublishAliases func(ctx context.Context) error
 
 // commitAliasChange is commitCall for a decision that writes only the alias with name.
 func (c *Catalog) commitAliasChange(ctx context.Context, name string, publish PublishAliases, decide func(*change) error) (resultID uint64, err error) {
-	for publishedRevision := int64(-1); ; {
+	return c.commitAliasChanges(ctx, func(*CatalogState) []string { return []string{name} }, publish, decide)
+}
+
+// commitAliasChanges is commitCall for a decision that switches or deletes only the aliases that listNames returns for its readState.
+func (c *Catalog) commitAliasChanges(ctx context.Context, listNames func(*CatalogState) []string, publish PublishAliases,
+	decide func(*change) error,
+) (resultID uint64, err error) {
+	// published holds the announcements that no gateway lacks.
+	var published map[string]int64
+	for {
+		var names []string
 		needsPublication := false
-		resultID, err = c.commitCall(ctx, func(next *change) error {
-			state := next.readState
-			needsPublication = false
+		resultID, err = c.commitCall(ctx, func(next *change) (err error) {
+			names, needsPublication = listNames(next.readState), false
 			if err := decide(next); err != nil {
 				return err
 			}
-			revision, isAnnounced := state.AliasAnnouncements[name]
-			if publishedRevision > 0 && revision != publishedRevision && len(next.writes) > 0 && GetCall(ctx).ID == "" {
-				// Without an ID, this may be an abandoned attempt, and the other change a later call of its caller.
-				return ErrAnnouncementEnded
-			}
-			if state.Aliases[name] == nil {
-				return nil
-			}
-			// Beside a pending switch, a call for the current target must also decide after its wait, or it would report a replaced target.
-			if len(next.writes) == 0 && !isAnnounced {
-				return nil
-			}
-			if revision == publishedRevision {
-				next.deleteKey(aliasAnnouncementPrefix + name)
-				return nil
-			}
-			needsPublication, next.isPartial, next.writes = true, true, nil
-			if !isAnnounced {
-				next.writes = []clientv3.Op{clientv3.OpPut(aliasAnnouncementPrefix+name, ""), clientv3.OpPut(aliasDeletionKey, "")}
-			}
-			return nil
+			needsPublication, err = next.announceAliases(names, published, GetCall(ctx).ID != "")
+			return err
 		})
 		if err != nil || !needsPublication {
 			return resultID, err
 		}
-		if revision, isAnnounced := c.GetState().AliasAnnouncements[name]; isAnnounced {
+		announcements := c.GetState().AliasAnnouncements
+		if slices.ContainsFunc(names, func(name string) bool { return announcements[name] != 0 }) {
 			if err := publish(ctx); err != nil {
 				return 0, err
 			}
-			publishedRevision = revision
+			published = announcements
 		}
 	}
+}
+
+// announceAliases replaces the decided writes by the missing announcements of names, unless all of those are in published.
+func (c *change) announceAliases(names []string, published map[string]int64, hasCallID bool) (needsPublication bool, _ error) {
+	var announcements, withdrawals []clientv3.Op
+	for _, name := range names {
+		revision, isAnnounced := c.readState.AliasAnnouncements[name]
+		switch {
+		case published[name] > 0 && revision != published[name] && len(c.writes) > 0 && !hasCallID:
+			// Without an ID, this may be an abandoned attempt, and the other change a later call of its caller.
+			return false, ErrAnnouncementEnded
+		case c.readState.Aliases[name] == nil:
+		case len(c.writes) == 0 && !isAnnounced:
+			// Beside a pending switch, a call for the current target must also decide after its wait, or it would report a replaced target.
+		case !isAnnounced:
+			needsPublication, announcements = true, append(announcements, clientv3.OpPut(aliasAnnouncementPrefix+name, ""))
+		case revision != published[name]:
+			needsPublication = true
+		default:
+			withdrawals = append(withdrawals, clientv3.OpDelete(aliasAnnouncementPrefix+name))
+		}
+	}
+	if !needsPublication {
+		c.writes = append(c.writes, withdrawals...)
+		return false, nil
+	}
+	if c.isPartial, c.writes = true, announcements; len(announcements) > 0 {
+		c.writes = append(c.writes, clientv3.OpPut(aliasDeletionKey, ""))
+	}
+	return true, nil
 }
 
 // WithdrawAliasAnnouncements deletes each announcement that outlasts AliasAnnouncementTimeout, until ctx ends. A call that is

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/writestate"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
 
@@ -92,9 +93,9 @@ func (r SnapshotStore) ReplaceCollection(ctx context.Context, replaced, collecti
 			return newReplacedError(replaced.Id)
 		}
 		next.putReplacement(replaced.Id, collection)
-		if previous := next.readState.WriteStates[replaced.Id]; previous.GetMode() == metapb.WriteState_MODE_STANDBY {
-			// The state stays pending until the next run of the mirror, so gateways refuse the writes that the new logs would accept.
-			next.putPendingWriteState(collection.Id, &metapb.WriteState{Mode: previous.Mode, Peer: previous.Peer, PeerId: previous.PeerId})
+		if inherited := writestate.Replace(next.readState.WriteStates[replaced.Id]); inherited != nil {
+			// While the state is pending, gateways refuse the writes that the new logs would accept.
+			next.putPendingWriteState(collection.Id, inherited)
 		}
 		return nil
 	})

@@ -8,12 +8,15 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/writestate"
 )
 
 func claimStandby(t *testing.T, server *metatest.Server, collectionID, sourceID uint64, producerID string) (epoch uint64) {
 	epoch, err := server.Catalog.SetWriteState(t.Context(), metastore.WriteStateChange{
-		CollectionID: collectionID, Check: func(*metapb.WriteState) error { return nil },
-		Next: &metapb.WriteState{Mode: metapb.WriteState_MODE_STANDBY, Peer: "source", PeerId: sourceID, MirrorProducerId: []byte(producerID)},
+		CollectionID: collectionID,
+		Transition: func(*metastore.CatalogState, writestate.Collection) (*metapb.WriteState, error) {
+			return &metapb.WriteState{Mode: writestate.Standby, Peer: "source", PeerId: sourceID, MirrorProducerId: []byte(producerID)}, nil
+		},
 	})
 	require.NoError(t, err)
 	return epoch

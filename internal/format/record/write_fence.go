@@ -18,7 +18,7 @@ func (id ProducerID) IsMirror() bool { return string(id[:len(mirrorPrefix)]) == 
 type Fence struct {
 	// Epoch orders the fences of a collection.
 	Epoch uint64
-	// Writer is AllProducers for every producer except mirrors, the ID of one mirror, or zero for no producer.
+	// Writer is AllProducers for every producer except mirrors, or the ID of one mirror. Any other value admits no producer.
 	Writer ProducerID
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/writestate"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
@@ -241,7 +242,8 @@ func (c *CollectionCache) IsNameDropped(target *Collection) bool {
 // DescribeCollection is DescribeSchema with the settings that state has changed since the collection's creation.
 func DescribeCollection(state *metastore.CatalogState, schema *metapb.Collection) *veclogv1.Collection {
 	described := DescribeSchema(state.ApplyTombstoneRetention(schema))
-	described.WriteState = DescribeWriteState(state.WriteStates[schema.Id])
+	stored := state.WriteStates[schema.Id]
+	described.WriteState, described.PredecessorIds = writestate.Describe(stored), writestate.FormatPredecessorIDs(stored)
 	return described
 }
 
@@ -257,7 +259,7 @@ func DescribeSchema(schema *metapb.Collection) *veclogv1.Collection {
 		Id:             shard.FormatCollectionID(schema.Id),
 		LogGroupCount:  schema.LogGroupCount,
 		AttributeTypes: getAttributeTypes(schema),
-		WriteState:     DescribeWriteState(nil),
+		WriteState:     writestate.Describe(nil),
 	}
 	if schema.TombstoneRetentionNs != 0 {
 		described.TombstoneRetention = durationpb.New(time.Duration(schema.TombstoneRetentionNs))

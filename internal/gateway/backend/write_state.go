@@ -3,47 +3,67 @@ package backend
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
-	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/writestate"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 )
 
 // maxFenceWait bounds the delay of a write by a fence whose call has failed.
 const maxFenceWait = time.Second
 
-// FormatWriteMode returns the public name of mode.
-func FormatWriteMode(mode metapb.WriteState_Mode) string {
-	return strings.ToLower(strings.TrimPrefix(mode.String(), "MODE_"))
-}
-
-// DescribeWriteState returns the public form of state, which may be nil.
-func DescribeWriteState(state *metapb.WriteState) *veclogv1.WriteState {
-	described := &veclogv1.WriteState{Mode: FormatWriteMode(state.GetMode()), Epoch: state.GetEpoch(), Peer: state.GetPeer(), IsPending: state.GetIsPending()}
-	if state.GetPeerId() != 0 {
-		described.PeerId = shard.FormatCollectionID(state.PeerId)
-	}
-	return described
-}
-
 // DescribeUnfinishedSwitch returns "" unless a collection refuses writes until a command that has changed its write state completes.
 func DescribeUnfinishedSwitch(state *metastore.CatalogState, collectionID uint64) string {
-	stored, name := state.WriteStates[collectionID], state.Collections[collectionID].GetName()
+	source := state.GetCopy(collectionID)
+	stored, successor := source.State, state.GetCopy(source.State.GetPeerId())
 	switch mode := stored.GetMode(); {
-	case mode == metapb.WriteState_MODE_FENCED:
-		return fmt.Sprintf("collection %s is fenced for a switch to %s; if `veclog mirror --switch-alias` has ended, run it again, or run `veclog collection promote %[1]s`", name, stored.Peer)
-	case mode == metapb.WriteState_MODE_RETIRED && state.WriteStates[stored.PeerId].GetMode() == metapb.WriteState_MODE_STANDBY:
-		return fmt.Sprintf("collection %s is retired, and its successor %s is not promoted; if `veclog mirror --switch-alias` has ended, run it again", name, stored.Peer)
-	case mode == metapb.WriteState_MODE_WRITABLE && stored.GetIsPending():
-		return fmt.Sprintf("the promotion of collection %s has not finished; if this lasts, run `veclog collection promote %[1]s`", name)
+	case mode == writestate.Fenced:
+		return fmt.Sprintf("collection %s is fenced for a switch to %s; `veclog collection promote %[1]s` cancels that before its timeout",
+			source.Name, stored.Peer)
+	case mode == writestate.Retired && (stored.IsSwitching || successor.HasPeer(writestate.Standby, source.ID)):
+		return fmt.Sprintf("collection %s is retired, and its successor %s is not known to be promoted; "+
+			"if `veclog mirror --switch-alias` has ended, run it again", source.Name, stored.Peer)
+	case mode == writestate.Retired && successor.Name != "" && len(state.ListAliases(source.ID)) > 0:
+		return fmt.Sprintf("the aliases %q name the retired collection %s; set them to its successor %s",
+			state.ListAliases(source.ID), source.Name, successor.Name)
+	case mode == writestate.Writable && stored.GetIsPending():
+		return fmt.Sprintf("the promotion of collection %s has not finished; if this lasts, run `veclog collection promote %[1]s`", source.Name)
 	}
 	return ""
+}
+
+// CheckNotRetired returns an error if a read of target under name could be taken for one of the current rows, although a
+// successor has taken over. Only the retired collection's own name still reads its last rows, unless that was the name of
+// the applications: a collection without an alias has moved to another cluster.
+func (c *CollectionCache) CheckNotRetired(name string, target *Collection, hasExpectedID bool) error {
+	state, schema := c.catalog.GetState(), target.Schema
+	stored := state.WriteStates[schema.Id]
+	switch {
+	case !writestate.IsSuperseded(stored):
+		return nil
+	case state.ResolveName(name).GetId() != schema.Id && !hasExpectedID:
+		return apierror.New(codes.Unavailable, "alias %q was switched during the read, and a retry goes to its new target", name)
+	case state.ResolveName(name).GetId() != schema.Id:
+		return apierror.New(codes.NotFound, "alias %q no longer names collection %q with ID %s, which is retired; "+
+			"start again without its cursor and expected_id", name, schema.Name, target.formattedID)
+	case name == schema.Name && (stored.WasRetired || state.Collections[stored.PeerId] != nil || len(state.ListAliases(schema.Id)) > 0):
+		return nil
+	}
+	return NewRetiredError(target)
+}
+
+// IsSuperseded reports whether the catalog shows that a successor has taken over from target.
+func (c *CollectionCache) IsSuperseded(target *Collection) bool {
+	return writestate.IsSuperseded(c.catalog.GetState().WriteStates[target.Schema.Id])
+}
+
+// NewRetiredError returns the error of a read that only the successor of target can answer.
+func NewRetiredError(target *Collection) error {
+	return apierror.New(codes.FailedPrecondition, "collection %q is retired, and lacks the writes of its successor, which its description names", target.Schema.Name)
 }
 
 // IsWritable reports whether the catalog expects the logs of target to accept the writes of clients.
@@ -51,11 +71,13 @@ func (c *CollectionCache) IsWritable(target *Collection) bool {
 	return c.catalog.GetState().WriteStates[target.Schema.Id].GetMode() == metapb.WriteState_MODE_WRITABLE
 }
 
-// CheckNotPendingStandby returns a retryable error while target is a standby whose logs may lack their fence. Every gateway that
-// knows a collection which was created as a standby also knows that state, so the collection never accepts a client's write.
-func (c *CollectionCache) CheckNotPendingStandby(target *Collection) error {
-	if stored := c.catalog.GetState().WriteStates[target.Schema.Id]; stored.GetMode() == metapb.WriteState_MODE_STANDBY && stored.IsPending {
-		return apierror.New(codes.Unavailable, "collection %q is becoming a standby, which accepts only the writes of its mirror", target.Schema.Name)
+// CheckNotClosing returns a retryable error while target is a standby or retired, and its logs may lack that fence. Every gateway
+// that knows a collection which was created or recovered in such a state also knows the state, so no client's write is accepted.
+func (c *CollectionCache) CheckNotClosing(target *Collection) error {
+	stored := c.catalog.GetState().WriteStates[target.Schema.Id]
+	if mode := stored.GetMode(); stored.GetIsPending() && (mode == writestate.Standby || mode == writestate.Retired) {
+		return apierror.New(codes.Unavailable, "the mode of collection %q is changing to %q, which accepts no writes of clients",
+			target.Schema.Name, writestate.FormatMode(mode))
 	}
 	return nil
 }
@@ -92,7 +114,7 @@ func (c *CollectionCache) ExplainFence(name string, target *Collection, hasExpec
 	case isSwitched:
 		// The clients then resolve the alias again.
 		return apierror.New(codes.NotFound, "alias %q no longer names collection %q with ID %s, which is %s; describe the alias, and send the refused rows with its new ID",
-			name, schema.Name, target.formattedID, FormatWriteMode(mode))
+			name, schema.Name, target.formattedID, writestate.FormatMode(mode))
 	case mode == metapb.WriteState_MODE_STANDBY:
 		return apierror.New(codes.FailedPrecondition, "collection %q is a standby, and accepts only the writes of its current mirror until `veclog collection promote`", schema.Name)
 	case mode == metapb.WriteState_MODE_RETIRED && (name == schema.Name || state.Collections[stored.PeerId] == nil):
@@ -101,6 +123,6 @@ func (c *CollectionCache) ExplainFence(name string, target *Collection, hasExpec
 		return apierror.New(codes.Unavailable, "the write state of collection %q is changing; if this lasts, repeat `veclog collection promote` or `veclog mirror`", schema.Name)
 	default:
 		return apierror.New(codes.Unavailable, "collection %q is %s while `veclog mirror --switch-alias` moves it to %q; if that command has ended, run it again",
-			schema.Name, FormatWriteMode(mode), stored.Peer)
+			schema.Name, writestate.FormatMode(mode), stored.Peer)
 	}
 }

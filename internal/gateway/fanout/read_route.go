@@ -1,8 +1,10 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/goroutinepool"
@@ -80,7 +82,7 @@ func (r *Reader) RouteRead(ctx context.Context, request Request) (*ReadRoute, er
 	if err != nil {
 		return nil, err
 	}
-	if err := ValidateConsistency(request.GetConsistency()); err != nil {
+	if err := cmp.Or(r.Collections.CheckNotRetired(name, target, expectedID != ""), ValidateConsistency(request.GetConsistency())); err != nil {
 		return nil, err
 	}
 	schema := target.Schema
@@ -100,7 +102,7 @@ func (r *Reader) RouteRead(ctx context.Context, request Request) (*ReadRoute, er
 			}
 			if expectedID == "" && state.ResolveName(name).GetId() != schema.Id {
 				return r.RouteRead(ctx, request)
-			} else if state.IsAliasTarget(name, collectionID) {
+			} else if state.IsAliasTarget(name, collectionID) || slices.Contains(state.WriteStates[schema.Id].GetPredecessorIds(), collectionID) {
 				continue
 			}
 			return nil, apierror.NewInvalid("positions[%d]: token %.64q belongs to another collection: its ID is %s, and the ID of %q is %s",

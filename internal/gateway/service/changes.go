@@ -17,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/changecursor"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 )
@@ -152,6 +153,13 @@ func (r *reader) readChanges(ctx context.Context, request *veclogv1.ChangesReque
 	}
 	remainingCount := feed.GetRemainingCount()
 	response := &veclogv1.ChangesResponse{NextCursor: feed.Cursor.Encode(), Position: page.Position.Encode(), IsCaughtUp: remainingCount == 0, RemainingCount: remainingCount}
+	if response.IsCaughtUp && r.Collections.IsSuperseded(feed.Route.Collection) {
+		// The feed of a retired collection delivers its last changes and then fails, because the later ones are in its successor.
+		if response.IsCaughtUp = false; len(page.Changes) == 0 {
+			return nil, cmp.Or(r.Collections.CheckNotRetired(request.Collection, feed.Route.Collection, request.ExpectedId != ""),
+				backend.NewRetiredError(feed.Route.Collection))
+		}
+	}
 	if request.UseStoredVectors {
 		response.StoredVectorType = space.Type.String()
 	}

@@ -38,6 +38,8 @@ func listAccessedNames(request decode.Request) (names []string, isScoped bool) {
 		return []string{request.Alias, request.Collection}, true
 	case *veclogv1.SetWriteStateRequest:
 		return []string{request.Collection, cmp.Or(request.SwitchAlias, request.Collection)}, true
+	case *veclogv1.CompleteSwitchRequest:
+		return []string{request.Collection, request.Alias}, true
 	case *veclogv1.DeleteAliasRequest:
 		return []string{request.Alias}, true
 	case *veclogv1.GetWriteTicketRequest:

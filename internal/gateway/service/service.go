@@ -31,6 +31,8 @@ type Service struct {
 	InsertWaiter    admission.InsertWaiter
 	// EndLongPolls keeps waits for changes from delaying a shutdown. It may be called once.
 	EndLongPolls func()
+	// MonitorWriteStates runs a writeStateMonitor until its context ends.
+	MonitorWriteStates func(context.Context)
 }
 
 // New returns a service. Its table is all that the gRPC and HTTP adapters know of a unary call, besides http.yaml.
@@ -96,6 +98,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"SetTombstoneRetention": admin.acceptCallID(newMethod(security.Admin, control, admin.setTombstoneRetention)),
 
 		"SetWriteState":          admin.acceptCallID(newMethod(security.Admin, control, admin.setWriteState)),
+		"CompleteSwitch":         admin.acceptCallID(newMethod(security.Admin, control, admin.completeSwitch)),
 		"RecordMirrorCheckpoint": newMethod(security.Write, control, admin.recordMirrorCheckpoint),
 
 		"ListSnapshots":       newMethod(security.Read, control, snapshotService.listSnapshots),
@@ -122,8 +125,9 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 	writer.insertCalls, writer.updateCalls, writer.deleteCalls = methods["Insert"].calls, methods["Update"].calls, methods["Delete"].calls
 	return &Service{
 		Methods: methods, Writer: writer, SnapshotService: snapshotService, EndLongPolls: fanOut.EndLongPolls,
-		RecallSearcher: recallSearcher{reader, admission.NewPool(factory, "recall", maxInFlightBytes)},
-		InsertWaiter:   admission.InsertWaiter{Pool: admission.NewPool(factory, "waiting_insert", waitingMemoryFactor*maxInFlightBytes)},
+		MonitorWriteStates: admin.monitorWriteStates,
+		RecallSearcher:     recallSearcher{reader, admission.NewPool(factory, "recall", maxInFlightBytes)},
+		InsertWaiter:       admission.InsertWaiter{Pool: admission.NewPool(factory, "waiting_insert", waitingMemoryFactor*maxInFlightBytes)},
 	}
 }
 

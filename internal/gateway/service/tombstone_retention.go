@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/writestate"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
@@ -55,6 +56,7 @@ func (a *administrator) setTombstoneRetention(ctx context.Context, request *vecl
 	schema := target.Schema.CloneVT()
 	schema.TombstoneRetentionNs = int64(request.Retention.AsDuration())
 	described := backend.DescribeSchema(schema)
-	described.WriteState = backend.DescribeWriteState(a.Catalog.GetState().WriteStates[schema.Id])
+	stored := a.Catalog.GetState().WriteStates[schema.Id]
+	described.WriteState, described.PredecessorIds = writestate.Describe(stored), writestate.FormatPredecessorIDs(stored)
 	return described, nil
 }

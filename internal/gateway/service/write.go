@@ -94,7 +94,7 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest, atte
 	if target.ScopeError != nil && (!attempt.IsIdentified() || isFilterDelete(request)) {
 		return nil, target.ScopeError
 	}
-	if err := w.Collections.CheckNotPendingStandby(target); err != nil && !isMirrored(request) {
+	if err := w.Collections.CheckNotClosing(target); err != nil && !isMirrored(request) {
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
 	w.Collections.WaitForFence(ctx, target)

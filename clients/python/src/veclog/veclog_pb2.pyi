@@ -9,21 +9,25 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class WriteState(_message.Message):
-    __slots__ = ("mode", "epoch", "peer", "peer_id", "is_pending")
+    __slots__ = ("mode", "epoch", "peer", "peer_id", "is_pending", "is_switching", "is_mirror_stopped")
     MODE_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     PEER_FIELD_NUMBER: _ClassVar[int]
     PEER_ID_FIELD_NUMBER: _ClassVar[int]
     IS_PENDING_FIELD_NUMBER: _ClassVar[int]
+    IS_SWITCHING_FIELD_NUMBER: _ClassVar[int]
+    IS_MIRROR_STOPPED_FIELD_NUMBER: _ClassVar[int]
     mode: str
     epoch: int
     peer: str
     peer_id: str
     is_pending: bool
-    def __init__(self, mode: _Optional[str] = ..., epoch: _Optional[int] = ..., peer: _Optional[str] = ..., peer_id: _Optional[str] = ..., is_pending: bool = ...) -> None: ...
+    is_switching: bool
+    is_mirror_stopped: bool
+    def __init__(self, mode: _Optional[str] = ..., epoch: _Optional[int] = ..., peer: _Optional[str] = ..., peer_id: _Optional[str] = ..., is_pending: bool = ..., is_switching: bool = ..., is_mirror_stopped: bool = ...) -> None: ...
 
 class SetWriteStateRequest(_message.Message):
-    __slots__ = ("collection", "mode", "force", "switch_alias", "expected_id", "expected_epoch", "peer", "peer_id", "mirror_producer_id")
+    __slots__ = ("collection", "mode", "force", "switch_alias", "expected_id", "expected_epoch", "peer", "peer_id", "mirror_producer_id", "source", "has_rows", "is_switching", "fence_timeout")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     MODE_FIELD_NUMBER: _ClassVar[int]
     FORCE_FIELD_NUMBER: _ClassVar[int]
@@ -33,6 +37,10 @@ class SetWriteStateRequest(_message.Message):
     PEER_FIELD_NUMBER: _ClassVar[int]
     PEER_ID_FIELD_NUMBER: _ClassVar[int]
     MIRROR_PRODUCER_ID_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    HAS_ROWS_FIELD_NUMBER: _ClassVar[int]
+    IS_SWITCHING_FIELD_NUMBER: _ClassVar[int]
+    FENCE_TIMEOUT_FIELD_NUMBER: _ClassVar[int]
     collection: str
     mode: str
     force: bool
@@ -42,7 +50,33 @@ class SetWriteStateRequest(_message.Message):
     peer: str
     peer_id: str
     mirror_producer_id: bytes
-    def __init__(self, collection: _Optional[str] = ..., mode: _Optional[str] = ..., force: bool = ..., switch_alias: _Optional[str] = ..., expected_id: _Optional[str] = ..., expected_epoch: _Optional[int] = ..., peer: _Optional[str] = ..., peer_id: _Optional[str] = ..., mirror_producer_id: _Optional[bytes] = ...) -> None: ...
+    source: Collection
+    has_rows: bool
+    is_switching: bool
+    fence_timeout: _duration_pb2.Duration
+    def __init__(self, collection: _Optional[str] = ..., mode: _Optional[str] = ..., force: bool = ..., switch_alias: _Optional[str] = ..., expected_id: _Optional[str] = ..., expected_epoch: _Optional[int] = ..., peer: _Optional[str] = ..., peer_id: _Optional[str] = ..., mirror_producer_id: _Optional[bytes] = ..., source: _Optional[_Union[Collection, _Mapping]] = ..., has_rows: bool = ..., is_switching: bool = ..., fence_timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
+class CompleteSwitchRequest(_message.Message):
+    __slots__ = ("collection", "expected_id", "expected_epoch", "source", "alias", "validate_only")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    ALIAS_FIELD_NUMBER: _ClassVar[int]
+    VALIDATE_ONLY_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    expected_id: str
+    expected_epoch: int
+    source: Collection
+    alias: str
+    validate_only: bool
+    def __init__(self, collection: _Optional[str] = ..., expected_id: _Optional[str] = ..., expected_epoch: _Optional[int] = ..., source: _Optional[_Union[Collection, _Mapping]] = ..., alias: _Optional[str] = ..., validate_only: bool = ...) -> None: ...
+
+class CompleteSwitchResponse(_message.Message):
+    __slots__ = ("is_source_local",)
+    IS_SOURCE_LOCAL_FIELD_NUMBER: _ClassVar[int]
+    is_source_local: bool
+    def __init__(self, is_source_local: bool = ...) -> None: ...
 
 class MirrorCheckpoint(_message.Message):
     __slots__ = ("cursors", "extra_keys_position")
@@ -53,16 +87,18 @@ class MirrorCheckpoint(_message.Message):
     def __init__(self, cursors: _Optional[_Iterable[str]] = ..., extra_keys_position: _Optional[str] = ...) -> None: ...
 
 class RecordMirrorCheckpointRequest(_message.Message):
-    __slots__ = ("collection", "expected_id", "mirror_producer_id", "checkpoint")
+    __slots__ = ("collection", "expected_id", "mirror_producer_id", "checkpoint", "is_stalled")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     MIRROR_PRODUCER_ID_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    IS_STALLED_FIELD_NUMBER: _ClassVar[int]
     collection: str
     expected_id: str
     mirror_producer_id: bytes
     checkpoint: MirrorCheckpoint
-    def __init__(self, collection: _Optional[str] = ..., expected_id: _Optional[str] = ..., mirror_producer_id: _Optional[bytes] = ..., checkpoint: _Optional[_Union[MirrorCheckpoint, _Mapping]] = ...) -> None: ...
+    is_stalled: bool
+    def __init__(self, collection: _Optional[str] = ..., expected_id: _Optional[str] = ..., mirror_producer_id: _Optional[bytes] = ..., checkpoint: _Optional[_Union[MirrorCheckpoint, _Mapping]] = ..., is_stalled: bool = ...) -> None: ...
 
 class Snapshot(_message.Message):
     __slots__ = ("collection", "name", "kind", "create_time", "expire_time", "size_bytes", "collection_id", "id")
@@ -390,7 +426,7 @@ class DrainNodeResponse(_message.Message):
     def __init__(self, remaining_count: _Optional[int] = ...) -> None: ...
 
 class Collection(_message.Message):
-    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "id", "log_group_count", "vector_type", "attribute_types", "write_state", "tombstone_retention")
+    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "id", "log_group_count", "vector_type", "attribute_types", "write_state", "predecessor_ids", "tombstone_retention")
     class AttributeTypesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -408,6 +444,7 @@ class Collection(_message.Message):
     VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTE_TYPES_FIELD_NUMBER: _ClassVar[int]
     WRITE_STATE_FIELD_NUMBER: _ClassVar[int]
+    PREDECESSOR_IDS_FIELD_NUMBER: _ClassVar[int]
     TOMBSTONE_RETENTION_FIELD_NUMBER: _ClassVar[int]
     name: str
     dimension: int
@@ -419,8 +456,9 @@ class Collection(_message.Message):
     vector_type: str
     attribute_types: _containers.ScalarMap[str, str]
     write_state: WriteState
+    predecessor_ids: _containers.RepeatedScalarFieldContainer[str]
     tombstone_retention: _duration_pb2.Duration
-    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., id: _Optional[str] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ..., write_state: _Optional[_Union[WriteState, _Mapping]] = ..., tombstone_retention: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., id: _Optional[str] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ..., write_state: _Optional[_Union[WriteState, _Mapping]] = ..., predecessor_ids: _Optional[_Iterable[str]] = ..., tombstone_retention: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
 
 class CreateCollectionRequest(_message.Message):
     __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "log_group_count", "vector_type", "attribute_types", "tombstone_retention", "is_standby")

@@ -86,7 +86,17 @@ type WriteState struct {
 	// The producer of a standby's mirror. No API call returns it.
 	MirrorProducerId []byte `protobuf:"bytes,5,opt,name=mirror_producer_id,json=mirrorProducerId,proto3" json:"mirror_producer_id,omitempty"`
 	// Set until every log group is known to have committed the fence.
-	IsPending     bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	IsPending bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// The collections whose rows this one has received through switches, oldest first. They may be in other clusters.
+	PredecessorIds []uint64 `protobuf:"fixed64,7,rep,packed,name=predecessor_ids,json=predecessorIds,proto3" json:"predecessor_ids,omitempty"`
+	// A standby's mirror is going to switch to it, or a retired collection's successor is not known to be promoted.
+	IsSwitching bool `protobuf:"varint,8,opt,name=is_switching,json=isSwitching,proto3" json:"is_switching,omitempty"`
+	// A standby's mirror has copied nothing for writestate.MirrorTimeout. A change of this field keeps the epoch.
+	IsMirrorStopped bool `protobuf:"varint,9,opt,name=is_mirror_stopped,json=isMirrorStopped,proto3" json:"is_mirror_stopped,omitempty"`
+	// The time after which the cluster makes a fenced collection writable. Zero selects writestate.DefaultFenceTimeout.
+	FenceTimeoutNs int64 `protobuf:"varint,10,opt,name=fence_timeout_ns,json=fenceTimeoutNs,proto3" json:"fence_timeout_ns,omitempty"`
+	// A standby was retired before its demotion, and no mirror has claimed it since.
+	WasRetired    bool `protobuf:"varint,11,opt,name=was_retired,json=wasRetired,proto3" json:"was_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,11 +173,46 @@ func (x *WriteState) GetIsPending() bool {
 	return false
 }
 
+func (x *WriteState) GetPredecessorIds() []uint64 {
+	if x != nil {
+		return x.PredecessorIds
+	}
+	return nil
+}
+
+func (x *WriteState) GetIsSwitching() bool {
+	if x != nil {
+		return x.IsSwitching
+	}
+	return false
+}
+
+func (x *WriteState) GetIsMirrorStopped() bool {
+	if x != nil {
+		return x.IsMirrorStopped
+	}
+	return false
+}
+
+func (x *WriteState) GetFenceTimeoutNs() int64 {
+	if x != nil {
+		return x.FenceTimeoutNs
+	}
+	return 0
+}
+
+func (x *WriteState) GetWasRetired() bool {
+	if x != nil {
+		return x.WasRetired
+	}
+	return false
+}
+
 var File_internal_cluster_rpc_metapb_write_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_write_state_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/rpc/metapb/write_state.proto\x12\vveclog.meta\"\x9e\x02\n" +
+	"-internal/cluster/rpc/metapb/write_state.proto\x12\vveclog.meta\"\xe1\x03\n" +
 	"\n" +
 	"WriteState\x120\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1c.veclog.meta.WriteState.ModeR\x04mode\x12\x14\n" +
@@ -176,7 +221,14 @@ const file_internal_cluster_rpc_metapb_write_state_proto_rawDesc = "" +
 	"\apeer_id\x18\x04 \x01(\x06R\x06peerId\x12,\n" +
 	"\x12mirror_producer_id\x18\x05 \x01(\fR\x10mirrorProducerId\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x06 \x01(\bR\tisPending\"N\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending\x12'\n" +
+	"\x0fpredecessor_ids\x18\a \x03(\x06R\x0epredecessorIds\x12!\n" +
+	"\fis_switching\x18\b \x01(\bR\visSwitching\x12*\n" +
+	"\x11is_mirror_stopped\x18\t \x01(\bR\x0fisMirrorStopped\x12(\n" +
+	"\x10fence_timeout_ns\x18\n" +
+	" \x01(\x03R\x0efenceTimeoutNs\x12\x1f\n" +
+	"\vwas_retired\x18\v \x01(\bR\n" +
+	"wasRetired\"N\n" +
 	"\x04Mode\x12\x11\n" +
 	"\rMODE_WRITABLE\x10\x00\x12\x10\n" +
 	"\fMODE_STANDBY\x10\x01\x12\x0f\n" +

@@ -34,6 +34,8 @@ type GroupState struct {
 	// The record.Fence of the group. Both are unset before its first write fence. Feature version 5.
 	FenceEpoch  uint64 `protobuf:"varint,6,opt,name=fence_epoch,json=fenceEpoch,proto3" json:"fence_epoch,omitempty"`
 	FenceWriter []byte `protobuf:"bytes,7,opt,name=fence_writer,json=fenceWriter,proto3" json:"fence_writer,omitempty"`
+	// The log time at which a mirror last began to replace the rows of the demoted collection, or 0. Earlier releases ignore it.
+	ReplacementLogTimeMs int64 `protobuf:"varint,8,opt,name=replacement_log_time_ms,json=replacementLogTimeMs,proto3" json:"replacement_log_time_ms,omitempty"`
 	// The latest branches that begin at or before the snapshot's index, the newest last. Feature version 6.
 	Branches      []*LogBranch `protobuf:"bytes,20,rep,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -117,6 +119,13 @@ func (x *GroupState) GetFenceWriter() []byte {
 		return x.FenceWriter
 	}
 	return nil
+}
+
+func (x *GroupState) GetReplacementLogTimeMs() int64 {
+	if x != nil {
+		return x.ReplacementLogTimeMs
+	}
+	return 0
 }
 
 func (x *GroupState) GetBranches() []*LogBranch {
@@ -592,7 +601,7 @@ var File_internal_cluster_rpc_peerpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/peerpb/state.proto\x12\x0eveclog.logpeer\"\xd8\x02\n" +
+	"'internal/cluster/rpc/peerpb/state.proto\x12\x0eveclog.logpeer\"\x8f\x03\n" +
 	"\n" +
 	"GroupState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
@@ -605,6 +614,7 @@ const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"\vfence_epoch\x18\x06 \x01(\x04R\n" +
 	"fenceEpoch\x12!\n" +
 	"\ffence_writer\x18\a \x01(\fR\vfenceWriter\x125\n" +
+	"\x17replacement_log_time_ms\x18\b \x01(\x03R\x14replacementLogTimeMs\x125\n" +
 	"\bbranches\x18\x14 \x03(\v2\x19.veclog.logpeer.LogBranchR\bbranches\"e\n" +
 	"\tLogBranch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x1f\n" +

@@ -31,6 +31,7 @@ func (m *GroupState) CloneVT() *GroupState {
 	r.LogTimeMs = m.LogTimeMs
 	r.Removed = m.Removed
 	r.FenceEpoch = m.FenceEpoch
+	r.ReplacementLogTimeMs = m.ReplacementLogTimeMs
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardState, len(rhs))
 		for k, v := range rhs {
@@ -280,6 +281,9 @@ func (this *GroupState) EqualVT(that *GroupState) bool {
 		return false
 	}
 	if string(this.FenceWriter) != string(that.FenceWriter) {
+		return false
+	}
+	if this.ReplacementLogTimeMs != that.ReplacementLogTimeMs {
 		return false
 	}
 	if len(this.Branches) != len(that.Branches) {
@@ -622,6 +626,11 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.ReplacementLogTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacementLogTimeMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.FenceWriter) > 0 {
 		i -= len(m.FenceWriter)
@@ -1174,6 +1183,9 @@ func (m *GroupState) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReplacementLogTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacementLogTimeMs))
+	}
 	if len(m.Branches) > 0 {
 		for _, e := range m.Branches {
 			l = e.SizeVT()
@@ -1580,6 +1592,25 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 				m.FenceWriter = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacementLogTimeMs", wireType)
+			}
+			m.ReplacementLogTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacementLogTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Branches", wireType)
@@ -3184,6 +3215,25 @@ func (m *GroupState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FenceWriter = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacementLogTimeMs", wireType)
+			}
+			m.ReplacementLogTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacementLogTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Branches", wireType)
