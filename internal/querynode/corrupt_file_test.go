@@ -172,8 +172,8 @@ func startOverwrittenCollection(t *testing.T, random *rand.Rand) (*fixture, []wh
 	}
 	f.startNode()
 	require.Len(t, f.getCoveredShards(f.selectHeads(testTimeout)), testShardCount)
-	text := &querypb.TextQuery{IndexId: f.createTextIndex(), Words: []string{"photo", "w1", "w50"}, Weights: []float32{0.1, 1, 5}, MeanLength: 5}
-	rareText := &querypb.TextQuery{IndexId: text.IndexId, Words: []string{"w50", "w51"}}
+	text := &querypb.TextQuery{IndexId: f.createTextIndex(), AnalyzerVersion: uint32(testSettings.Version), Words: []string{"photo", "w1", "w50"}, Weights: []float32{0.1, 1, 5}, MeanLength: 5}
+	rareText := &querypb.TextQuery{IndexId: text.IndexId, AnalyzerVersion: uint32(testSettings.Version), Words: []string{"w50", "w51"}}
 	const licenseFilter = `attributes.license == "l3"`
 	return f, []wholeRead{
 		f.newCountRead(&querypb.CountRequest{Filter: "attributes.isSafe", Facets: []string{"license", "tags"}}),
@@ -235,7 +235,7 @@ func TestCorruptPositionRevivesNoDeletedRow(t *testing.T) {
 			f := newFixture(t)
 			f.config.ScrubInterval = time.Hour
 			f.startNode()
-			read := newRead(f, &querypb.TextQuery{IndexId: f.createTextIndex(), Words: []string{"remov"}})
+			read := newRead(f, &querypb.TextQuery{IndexId: f.createTextIndex(), AnalyzerVersion: uint32(testSettings.Version), Words: []string{"remov"}})
 			titles := slices.Repeat([]string{"kept"}, rowCount)
 			titles[deletedPosition-1] = "removed"
 			for index, title := range titles {

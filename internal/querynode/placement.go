@@ -100,7 +100,7 @@ func (n *queryNode) buildAssignment(ctx context.Context, state *metastore.Catalo
 			}
 			collection.indexes.vectors.SetMetadata(state.Indexes[collectionID], role)
 			collection.indexes.terms.SetMetadata(state.Indexes[collectionID])
-			collection.indexes.terms.SetTextIndex(state.TextIndexes[collectionID])
+			collection.indexes.terms.SetTextIndex(state.TextIndexes[collectionID], state.GetAnalyzerVersion())
 			collection.indexes.textIndex.Store(state.TextIndexes[collectionID])
 			next[collectionID] = collection
 		}

@@ -105,7 +105,9 @@ func (n *queryNode) GetStatus(_ context.Context, request *querypb.GetStatusReque
 				isLoaded = true
 			})
 			if isLoaded {
-				shardStatus.TextIndexId = held[loader.schema.Id].indexes.terms.GetBuiltTextIndexID(shardStatus.Shard, shardStatus.Applied)
+				terms := held[loader.schema.Id].indexes.terms
+				shardStatus.TextIndexId = terms.GetBuiltTextIndexID(shardStatus.Shard, shardStatus.Applied)
+				shardStatus.HasLatestTextAnalyzer = terms.HasLatestTextColumn(shardStatus.TextIndexId, shardStatus.Shard, shardStatus.Applied)
 			}
 			response.Shards = append(response.Shards, shardStatus)
 		}

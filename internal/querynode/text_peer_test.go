@@ -22,6 +22,8 @@ import (
 
 var servesTextPeer = flag.Bool("text-peer", false, "answer the requests of tools/text_peer on the standard input")
 
+var testSettings = analyzer.Settings{Version: analyzer.LatestVersion, Language: analyzer.English}
+
 // textPeerRequest either adds Rows, or runs Queries. textPeerResponse has an element of Words for each of those.
 type textPeerRequest struct {
 	Rows             []string `json:"rows"`
@@ -48,7 +50,7 @@ func TestServeTextPeer(t *testing.T) {
 		require.NoError(t, input.Decode(&request))
 		response := f.timeTextSearches(indexID, &request)
 		for _, text := range slices.Concat(request.Rows, request.Queries) {
-			buffer, ends := words.AppendWords(nil, []uint32{0}, analyzer.English, []byte(text))
+			buffer, ends := words.AppendWords(nil, []uint32{0}, testSettings, []byte(text))
 			var joined strings.Builder
 			for index := range len(ends) - 1 {
 				fmt.Fprintf(&joined, "%s ", buffer[ends[index]:ends[index+1]])
@@ -64,8 +66,8 @@ func (f *fixture) createTextIndex() (indexID uint64) {
 	require.NoError(f.t, f.meta.Catalog.CreateTextIndex(f.t.Context(), f.schema.Id, []string{"title"}, string(analyzer.English)))
 	indexID = f.meta.Catalog.GetState().TextIndexes[f.schema.Id].Id
 	f.waitUntil("the node knows the text index", func() bool {
-		_, exists := f.node.getAssignment()[f.schema.Id].indexes.terms.FindTextColumn(indexID)
-		return exists
+		_, err := f.node.getAssignment()[f.schema.Id].indexes.terms.FindTextColumn(indexID, testSettings.Version)
+		return err == nil
 	})
 	return indexID
 }
@@ -82,9 +84,9 @@ func (f *fixture) insertTitles(titles []string) {
 
 // buildTextSearch does what a gateway does.
 func (f *fixture) buildTextSearch(indexID uint64, text string, requiresAllWords bool) *querypb.SearchRequest {
-	words, counts, err := textquery.ParseText(analyzer.English, text)
+	words, counts, err := textquery.ParseText(testSettings, text)
 	require.NoError(f.t, err)
-	query := &querypb.TextQuery{IndexId: indexID, Words: words, RequiresAllWords: requiresAllWords}
+	query := &querypb.TextQuery{IndexId: indexID, AnalyzerVersion: uint32(testSettings.Version), Words: words, RequiresAllWords: requiresAllWords}
 	statistics, err := f.node.GetTextStatistics(f.t.Context(), &querypb.TextStatisticsRequest{Selection: f.selectHeads(testTimeout), Text: query})
 	require.NoError(f.t, err)
 	query.MeanLength = float32(statistics.WordCount) / float32(statistics.RowCount)

@@ -1,7 +1,9 @@
 package querynode
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/analyzer"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 	"github.com/gunnarsen-visual/veclog/internal/search/textquery"
 )
@@ -25,12 +28,15 @@ func parseTextQuery(indexes *collectionIndexSet, request *querypb.TextQuery) (*t
 	if request == nil {
 		return nil, nil
 	}
-	column, exists := indexes.terms.FindTextColumn(request.IndexId)
-	if !exists && indexes.terms.IsTextIndexDropped(request.IndexId) {
+	column, err := indexes.terms.FindTextColumn(request.IndexId, analyzer.Version(request.AnalyzerVersion))
+	switch {
+	case errors.Is(err, termindex.ErrTextIndexDropped):
 		// With any other code, the gateway would repeat the read until its deadline.
-		return nil, status.Error(codes.InvalidArgument, "text: the text index was dropped during the call")
-	} else if !exists {
-		return nil, status.Errorf(codes.Unavailable, "the node's catalog lacks the text index with ID %016x", request.IndexId)
+		return nil, status.Errorf(codes.InvalidArgument, "text: %v", err)
+	case errors.Is(err, termindex.ErrTextIndexRebuilt):
+		return nil, status.Error(codes.NotFound, err.Error())
+	case err != nil:
+		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	weights, meanLength := request.Weights, request.MeanLength
 	if len(weights) == 0 {
@@ -132,7 +138,9 @@ func (n *queryNode) GetTextStatistics(ctx context.Context, request *querypb.Text
 		return &querypb.TextStatisticsResponse{Coverage: n.startCoverage(request.Selection, shards)}, nil
 	}
 	// Without weights, the terms keep the order of the words.
-	text, err := parseTextQuery(collection.indexes, &querypb.TextQuery{IndexId: request.Text.GetIndexId(), Words: request.Text.GetWords()})
+	text, err := parseTextQuery(collection.indexes, &querypb.TextQuery{
+		IndexId: request.Text.GetIndexId(), AnalyzerVersion: request.Text.GetAnalyzerVersion(), Words: request.Text.GetWords(),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -156,16 +164,16 @@ func (n *queryNode) GetTextStatistics(ctx context.Context, request *querypb.Text
 		if err != nil {
 			return err
 		}
-		statistics := ranking.ComputeStatistics(read.liveRowCount-uncoveredRowCount, func(row termindex.RowID) bool {
+		removeDeadRows := func(rows []termindex.RowID) ([]termindex.RowID, error) {
 			core.Yield()
-			_, isLive := read.views[row.GetShardIndex()].FindLiveRow(row.GetPosition())
-			return isLive
-		})
+			return read.removeDeadRows(rows), ctx.Err()
+		}
+		statistics, err := ranking.ComputeStatistics(read.liveRowCount-uncoveredRowCount, !request.OmitsWordCount, removeDeadRows)
 		response.WordCount, response.MatchCounts = statistics.WordCount+uncovered.WordCount, statistics.MatchCounts
 		for index, count := range uncovered.MatchCounts {
 			response.MatchCounts[index] += count
 		}
-		return checkRanking(ranking)
+		return cmp.Or(checkRanking(ranking), err)
 	})
 	if err := read.checkResult(ctx, nil, err); err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ func TestRowsThatTheTextIndexLacksHaveTheSameScores(t *testing.T) {
 	f, indexID, finishBuild := startTextBuild(t, titles)
 	// The index has the new versions of these rows.
 	f.insertTitles(titles[300:400])
-	text := &querypb.TextQuery{IndexId: indexID, Words: []string{"bicycl", "red"}, Weights: []float32{1.5, 2.5}, MeanLength: 8}
+	text := &querypb.TextQuery{IndexId: indexID, AnalyzerVersion: uint32(testSettings.Version), Words: []string{"bicycl", "red"}, Weights: []float32{1.5, 2.5}, MeanLength: 8}
 	readAll := func() (hits [][]*querypb.Hit, rowCounts []uint64) {
 		for _, text.RequiresAllWords = range []bool{false, true} {
 			for _, filter := range []string{"", `key >= "0000050"`} {
@@ -92,7 +92,7 @@ func TestNodeIsNotReadyWhileItRebuildsAReadyTextIndex(t *testing.T) {
 
 func TestKeywordSearchWaitsForALargeBuildAndThenOrdersTiesByKey(t *testing.T) {
 	f, indexID, finishBuild := startTextBuild(t, slices.Repeat([]string{"photo"}, maxAnalyzedRowCount+1))
-	request := &querypb.SearchRequest{Selection: f.selectHeads(testTimeout), Text: &querypb.TextQuery{IndexId: indexID, Words: []string{"photo"}}, TopK: 20}
+	request := &querypb.SearchRequest{Selection: f.selectHeads(testTimeout), Text: &querypb.TextQuery{IndexId: indexID, AnalyzerVersion: uint32(testSettings.Version), Words: []string{"photo"}}, TopK: 20}
 	_, err := f.node.Search(t.Context(), request)
 	require.Equal(t, codes.Unavailable, status.Code(err), err)
 	finishBuild()
@@ -114,7 +114,7 @@ func TestOnlyATextIndexThatTheNodeHasNotSeenYetIsWorthARetry(t *testing.T) {
 	require.NoError(t, f.meta.Catalog.DropTextIndex(t.Context(), f.schema.Id))
 	currentID := f.createTextIndex()
 	for indexID, expected := range map[uint64]codes.Code{droppedID: codes.InvalidArgument, currentID: codes.OK, currentID + 1: codes.Unavailable} {
-		_, err := f.node.Count(t.Context(), &querypb.CountRequest{Selection: f.selectHeads(testTimeout), Text: &querypb.TextQuery{IndexId: indexID, Words: []string{"photo"}}})
+		_, err := f.node.Count(t.Context(), &querypb.CountRequest{Selection: f.selectHeads(testTimeout), Text: &querypb.TextQuery{IndexId: indexID, AnalyzerVersion: uint32(testSettings.Version), Words: []string{"photo"}}})
 		require.Equal(t, expected, status.Code(err), err)
 	}
 }

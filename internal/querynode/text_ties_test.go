@@ -73,7 +73,7 @@ func newTiedTitles(t *testing.T) *tiedTitles {
 }
 
 func (c *tiedTitles) newText(requiresAllWords bool, words ...string) *querypb.TextQuery {
-	return &querypb.TextQuery{IndexId: c.indexID, Words: words, Weights: []float32{1.3, 0.7, 0.9}[:len(words)], MeanLength: 4.2, RequiresAllWords: requiresAllWords}
+	return &querypb.TextQuery{IndexId: c.indexID, AnalyzerVersion: uint32(testSettings.Version), Words: words, Weights: []float32{1.3, 0.7, 0.9}[:len(words)], MeanLength: 4.2, RequiresAllWords: requiresAllWords}
 }
 
 type scoredKey struct {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/search/analyzer"
 )
 
 // CreateTextIndex adds a text index to a collection, unless that has an equal one. attributes must ascend. It requires feature
@@ -25,7 +27,18 @@ func (c *Catalog) CreateTextIndex(ctx context.Context, collectionID uint64, attr
 
 // putTextIndex stores definition as a new index, which is not ready.
 func (c *change) putTextIndex(collectionID uint64, definition *metapb.TextIndex) {
-	c.putMessage(formatCollectionKey(textIndexPrefix, collectionID), &metapb.TextIndex{Id: NewCollectionID(), Attributes: definition.Attributes, Language: definition.Language})
+	c.putMessage(formatCollectionKey(textIndexPrefix, collectionID), &metapb.TextIndex{
+		Id: NewCollectionID(), Attributes: definition.Attributes, Language: definition.Language,
+		AnalyzerVersion: uint32(c.readState.GetAnalyzerVersion()),
+	})
+}
+
+// GetAnalyzerVersion returns the latest version that every node of the cluster supports.
+func (s *CatalogState) GetAnalyzerVersion() analyzer.Version {
+	if s.FeatureVersion < feature.Version6 {
+		return analyzer.OriginalVersion
+	}
+	return analyzer.LatestVersion
 }
 
 // DropTextIndex deletes the text index of a collection, if it has one.
@@ -42,10 +55,22 @@ func (c *Catalog) DropTextIndex(ctx context.Context, collectionID uint64) error 
 
 // MarkTextIndexReady does nothing unless the collection's text index has indexID.
 func (c *Catalog) MarkTextIndexReady(ctx context.Context, collectionID, indexID uint64) error {
+	return c.updateTextIndex(ctx, collectionID, indexID, func(index *metapb.TextIndex) { index.IsReady = true })
+}
+
+// MarkTextIndexRebuilt makes gateways split their texts with analyzer.LatestVersion, and query nodes drop the index's earlier column.
+// It requires feature version 6, and does nothing unless the collection's text index has indexID.
+func (c *Catalog) MarkTextIndexRebuilt(ctx context.Context, collectionID, indexID uint64) error {
+	return c.updateTextIndex(ctx, collectionID, indexID, func(index *metapb.TextIndex) { index.AnalyzerVersion = uint32(analyzer.LatestVersion) })
+}
+
+func (c *Catalog) updateTextIndex(ctx context.Context, collectionID, indexID uint64, update func(*metapb.TextIndex)) error {
 	return c.commitChange(ctx, func(next *change) error {
-		if index := next.readState.TextIndexes[collectionID].CloneVT(); index.GetId() == indexID && !index.IsReady {
-			index.IsReady = true
-			next.putMessage(formatCollectionKey(textIndexPrefix, collectionID), index)
+		if current := next.readState.TextIndexes[collectionID]; current != nil && current.Id == indexID {
+			updated := current.CloneVT()
+			if update(updated); !updated.EqualVT(current) {
+				next.putMessage(formatCollectionKey(textIndexPrefix, collectionID), updated)
+			}
 		}
 		return nil
 	})

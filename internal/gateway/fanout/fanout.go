@@ -259,6 +259,9 @@ func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 	}
 }
 
+// ErrTextIndexRebuilt means that a query node no longer has the words of the analyzer.Version with which a read has split its text.
+var ErrTextIndexRebuilt error = apierror.New(codes.Unavailable, "the text index was rebuilt during the call")
+
 // handleResult returns an error only if the whole read must fail.
 func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[Response]) error {
 	call, err, reference := result.call, result.err, f.getReferenceDuration(result.call)
@@ -277,6 +280,8 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 	case panics.Code:
 		// Every replica runs the same code, so another attempt would only repeat the panic.
 		return apierror.Convert(result.err)
+	case codes.NotFound:
+		return ErrTextIndexRebuilt
 	case codes.Aborted:
 		return apierror.New(codes.DeadlineExceeded, "query node %q: %s", call.nodeName, status.Convert(err).Message())
 	case codes.OutOfRange:

@@ -39,6 +39,16 @@ func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) 
 	if err != nil {
 		return nil, err
 	}
+	var response *veclogv1.CountResponse
+	err = text.runRead(func(query *querypb.TextQuery) (err error) {
+		response, err = r.runCount(ctx, route, request, query)
+		return err
+	})
+	return response, err
+}
+
+// runCount takes a valid request, and the words of its text.
+func (r *reader) runCount(ctx context.Context, route *fanout.ReadRoute, request *veclogv1.CountRequest, text *querypb.TextQuery) (*veclogv1.CountResponse, error) {
 	query := &querypb.CountRequest{Filter: request.Filter, Text: text, Facets: request.Facets}
 	if len(request.Facets) > 0 {
 		query.FacetLimit = cmp.Or(request.GetFacetLimit(), defaultFacetLimit)

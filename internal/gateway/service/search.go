@@ -34,7 +34,7 @@ type validSearch struct {
 	// earlierPages has no hits without a page_token.
 	earlierPages pageToken
 	// text is the result of parseText.
-	text *querypb.TextQuery
+	text *parsedText
 	// isInBatch prevents a refusal by a query node, after which the client would repeat the whole batch.
 	isInBatch bool
 }

@@ -2,6 +2,8 @@ package service
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -25,9 +27,16 @@ const (
 	maxStatisticsAge      = time.Minute
 )
 
-// parseText validates the text of a search or count, and returns its words. It returns nil for an empty text.
-// The weights of the result are how often the text has each word, which suffices for a count.
-func (r *reader) parseText(ctx context.Context, route *fanout.ReadRoute, text, operator string) (*querypb.TextQuery, error) {
+// parsedText is the valid text of a search or count.
+type parsedText struct {
+	text     string
+	language analyzer.Language
+	// The weights of query are how often text has each word, which suffices for a count.
+	query *querypb.TextQuery
+}
+
+// parseText validates the text of a search or count, and finds its words. It returns nil for an empty text.
+func (r *reader) parseText(ctx context.Context, route *fanout.ReadRoute, text, operator string) (*parsedText, error) {
 	switch {
 	case operator != "" && operator != "or" && operator != "and":
 		return nil, apierror.NewInvalid(`text_operator: value is %.64q, expected "or" or "and"`, operator)
@@ -38,15 +47,40 @@ func (r *reader) parseText(ctx context.Context, route *fanout.ReadRoute, text, o
 	if err != nil {
 		return nil, err
 	}
-	words, counts, err := textquery.ParseText(analyzer.Language(index.Language), text)
+	parsed := &parsedText{text, analyzer.Language(index.Language), &querypb.TextQuery{IndexId: index.Id, RequiresAllWords: operator == "and"}}
+	parsed.query, err = parsed.buildQuery(analyzer.Version(index.AnalyzerVersion))
+	return parsed, err
+}
+
+// buildQuery returns t.query with the words of version.
+func (t *parsedText) buildQuery(version analyzer.Version) (*querypb.TextQuery, error) {
+	words, counts, err := textquery.ParseText(analyzer.Settings{Version: version, Language: t.language}, t.text)
 	if err != nil {
 		return nil, apierror.NewInvalid("text: %v", err)
 	}
-	query := &querypb.TextQuery{IndexId: index.Id, Words: words, RequiresAllWords: operator == "and", MeanLength: 1}
+	query := &querypb.TextQuery{
+		IndexId: t.query.IndexId, AnalyzerVersion: uint32(version), Words: words, RequiresAllWords: t.query.RequiresAllWords, MeanLength: 1,
+	}
 	for _, count := range counts {
 		query.Weights = append(query.Weights, float32(count))
 	}
 	return query, nil
+}
+
+// runRead calls read with the query of t, or with nil if t is nil. A query node can learn of the end of a rebuild before this gateway
+// does. The whole read is then repeated with the new words, so that no result combines the matches of two versions.
+func (t *parsedText) runRead(read func(*querypb.TextQuery) error) error {
+	if t == nil {
+		return read(nil)
+	}
+	if err := read(t.query); !errors.Is(err, fanout.ErrTextIndexRebuilt) {
+		return err
+	}
+	query, err := t.buildQuery(analyzer.LatestVersion)
+	if err != nil {
+		return err
+	}
+	return read(query)
 }
 
 // findReadyTextIndex refuses a text only after it has confirmed that the cached catalog is current.
@@ -73,27 +107,38 @@ func (r *reader) findReadyTextIndex(ctx context.Context, route *fanout.ReadRoute
 
 // textStatistics describes a whole collection at one time.
 type textStatistics struct {
-	rowCount   uint64
-	meanLength float32
+	rowCount uint64
 	// positionSum sums the applied positions of the shards, so it grows by 1 with each written row.
 	positionSum uint64
 	readTime    time.Time
 }
 
+// isUsable is false for nil.
 func (s *textStatistics) isUsable(positionSum uint64, now time.Time) bool {
+	if s == nil {
+		return false
+	}
 	maxAge := min(time.Duration(s.rowCount)*statisticsAgePerRow, maxStatisticsAge)
 	return positionSum <= s.positionSum || positionSum-s.positionSum <= s.rowCount/rowsPerToleratedWrite && now.Sub(s.readTime) <= maxAge
 }
 
-// wordStatistics has the number of rows with a word.
+// wordStatistics has the number of rows with a word. For allWords it has the number of words of all rows together.
 type wordStatistics struct {
 	*textStatistics
-	matchCount uint64
+	count uint64
 }
 
+// allWords is no word of any text.
+const allWords = ""
+
 type wordKey struct {
-	indexID uint64
-	word    string
+	indexID         uint64
+	analyzerVersion uint32
+	word            string
+}
+
+func newWordKey(query *querypb.TextQuery, word string) wordKey {
+	return wordKey{query.IndexId, query.AnalyzerVersion, word}
 }
 
 type wordStatisticsCache = lru.Cache[wordKey, wordStatistics]
@@ -103,7 +148,7 @@ func newWordStatisticsCache() *wordStatisticsCache {
 	return cache
 }
 
-// runWeightedSearch calls search with query, a result of parseText, under the BM25 weights of the whole collection.
+// runWeightedSearch calls search with the query of text, which may be nil, under the BM25 weights of the whole collection.
 //
 // Invariant: all query nodes score one search with the same weights. With those of its own shards, each would rank differently:
 //
@@ -113,73 +158,82 @@ func newWordStatisticsCache() *wordStatisticsCache {
 //
 // Reading the statistics takes a round trip, so they are cached. Only the search itself reveals the writes through other gateways,
 // so it is repeated if those have outdated the cached statistics.
-func (r *reader) runWeightedSearch(ctx context.Context, route *fanout.ReadRoute, query *querypb.TextQuery, search func(weighted *querypb.TextQuery) error) error {
-	if len(query.GetWords()) == 0 {
-		return search(query)
-	}
-	now, statistics := time.Now(), make([]wordStatistics, len(query.Words))
-	for index, word := range query.Words {
-		statistics[index], _ = r.wordStatistics.Get(wordKey{query.IndexId, word})
-	}
-	areUsable := func() bool {
-		positionSum := route.SumKnownPositions()
-		for _, word := range statistics {
-			if word.textStatistics == nil || !word.isUsable(positionSum, now) {
-				return false
+func (r *reader) runWeightedSearch(ctx context.Context, route *fanout.ReadRoute, text *parsedText, search func(weighted *querypb.TextQuery) error) error {
+	return text.runRead(func(query *querypb.TextQuery) error {
+		if len(query.GetWords()) == 0 {
+			return search(query)
+		}
+		now, statistics := time.Now(), make([]wordStatistics, len(query.Words))
+		total, _ := r.wordStatistics.Get(newWordKey(query, allWords))
+		for index, word := range query.Words {
+			statistics[index], _ = r.wordStatistics.Get(newWordKey(query, word))
+		}
+		isOutdated := func(word wordStatistics) bool { return !word.isUsable(route.SumKnownPositions(), now) }
+		areUsable := func() bool { return !isOutdated(total) && !slices.ContainsFunc(statistics, isOutdated) }
+		if areUsable() {
+			if err := search(applyStatistics(query, total, statistics)); err != nil || areUsable() {
+				return err
 			}
 		}
-		return true
-	}
-	if areUsable() {
-		if err := search(applyStatistics(query, statistics)); err != nil || areUsable() {
-			return err
+		// The words of all rows cost a query node far more than the matches of one word, so they are read only once they are outdated.
+		// The first read can reveal that.
+		for {
+			omitsWordCount := !isOutdated(total)
+			newTotal, statistics, err := r.readTextStatistics(ctx, route, &querypb.TextStatisticsRequest{Text: query, OmitsWordCount: omitsWordCount})
+			switch {
+			case err != nil:
+				return err
+			case !omitsWordCount:
+				return search(applyStatistics(query, newTotal, statistics))
+			case total.isUsable(newTotal.positionSum, now):
+				return search(applyStatistics(query, total, statistics))
+			}
+			total = wordStatistics{}
 		}
-	}
-	statistics, err := r.readTextStatistics(ctx, route, query)
-	if err != nil {
-		return err
-	}
-	return search(applyStatistics(query, statistics))
+	})
 }
 
-func applyStatistics(query *querypb.TextQuery, statistics []wordStatistics) *querypb.TextQuery {
-	weighted, latest := &querypb.TextQuery{IndexId: query.IndexId, Words: query.Words, RequiresAllWords: query.RequiresAllWords}, statistics[0].textStatistics
+// applyStatistics takes the statistics of allWords as total.
+func applyStatistics(query *querypb.TextQuery, total wordStatistics, statistics []wordStatistics) *querypb.TextQuery {
+	weighted := query.CloneVT()
 	for index, word := range statistics {
-		weighted.Weights = append(weighted.Weights, query.Weights[index]*textquery.ComputeWeight(word.matchCount, word.rowCount))
-		if word.positionSum > latest.positionSum {
-			latest = word.textStatistics
-		}
+		weighted.Weights[index] *= textquery.ComputeWeight(word.count, word.rowCount)
 	}
-	weighted.MeanLength = latest.meanLength
+	weighted.MeanLength = float32(float64(max(total.count, 1)) / float64(max(total.rowCount, 1)))
 	return weighted
 }
 
-// readTextStatistics sums the statistics of all shards, and caches them.
-func (r *reader) readTextStatistics(ctx context.Context, route *fanout.ReadRoute, query *querypb.TextQuery) ([]wordStatistics, error) {
-	total, wordCount := &textStatistics{readTime: time.Now()}, uint64(0)
+// readTextStatistics sums the statistics of all shards, and caches them. total is that of allWords, whose count request can omit.
+func (r *reader) readTextStatistics(
+	ctx context.Context, route *fanout.ReadRoute, request *querypb.TextStatisticsRequest,
+) (total wordStatistics, statistics []wordStatistics, _ error) {
+	query := request.Text
+	total.textStatistics = &textStatistics{readTime: time.Now()}
 	responses, _, err := fanout.ReadShards(ctx, r.Reader, route, fanout.Query[*querypb.TextStatisticsResponse]{
 		Shards: route.AllShards,
 		Send: func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.TextStatisticsResponse, error) {
-			return client.GetTextStatistics(ctx, &querypb.TextStatisticsRequest{Selection: selection, Text: query})
+			return client.GetTextStatistics(ctx, &querypb.TextStatisticsRequest{Selection: selection, Text: query, OmitsWordCount: request.OmitsWordCount})
 		},
 	})
 	if err != nil {
-		return nil, err
+		return total, nil, err
 	}
-	statistics := make([]wordStatistics, len(query.Words))
+	statistics = make([]wordStatistics, len(query.Words))
 	for _, response := range responses {
-		total.rowCount, wordCount = total.rowCount+response.RowCount, wordCount+response.WordCount
+		total.rowCount, total.count = total.rowCount+response.RowCount, total.count+response.WordCount
 		for _, position := range response.Coverage.AppliedPositions {
 			total.positionSum += position
 		}
 		for index, count := range response.MatchCounts[:min(len(response.MatchCounts), len(statistics))] {
-			statistics[index].matchCount += count
+			statistics[index].count += count
 		}
 	}
-	total.meanLength = float32(float64(max(wordCount, 1)) / float64(max(total.rowCount, 1)))
 	for index, word := range query.Words {
-		statistics[index].textStatistics = total
-		r.wordStatistics.Add(wordKey{query.IndexId, word}, statistics[index])
+		statistics[index].textStatistics = total.textStatistics
+		r.wordStatistics.Add(newWordKey(query, word), statistics[index])
 	}
-	return statistics, nil
+	if !request.OmitsWordCount {
+		r.wordStatistics.Add(newWordKey(query, allWords), total)
+	}
+	return total, statistics, nil
 }

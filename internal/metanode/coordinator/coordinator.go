@@ -33,6 +33,8 @@ type coordinator struct {
 	absenceStates map[string]*metastore.CatalogState
 	// retirements also belongs to deleteDrainedNodes.
 	retirements map[string]*retirement
+	// textPollTime is when completeTextRebuilds last asked the query nodes. Only that function uses it.
+	textPollTime time.Time
 }
 
 // term is a coordinator's state from its election until the next one.
@@ -63,6 +65,7 @@ func (c *coordinator) run(ctx context.Context) {
 	var drops sync.WaitGroup
 	drops.Go(func() { c.repeatStep(ctx, c.completeDrops) })
 	drops.Go(func() { c.repeatStep(ctx, c.deleteDrainedNodes) })
+	drops.Go(func() { c.repeatStep(ctx, c.completeTextRebuilds) })
 	drops.Go(func() { c.watchLinks(ctx) })
 	c.repeatStep(ctx, c.reconcile)
 	drops.Wait()

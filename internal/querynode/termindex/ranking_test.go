@@ -13,8 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/search/analyzer"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 	"github.com/gunnarsen-visual/veclog/internal/search/textquery"
@@ -24,9 +26,9 @@ var testTextIndex = &metapb.TextIndex{Id: 7, Attributes: []string{"caption", "ta
 
 // setTextIndex returns the column once it is built.
 func (f *fixture) setTextIndex(index *metapb.TextIndex) termquery.Column {
-	f.collection.SetTextIndex(index)
+	f.collection.SetTextIndex(index, analyzer.OriginalVersion)
 	f.waitUntilIdle()
-	key, _ := f.collection.FindTextColumn(index.GetId())
+	key, _ := f.collection.FindTextColumn(index.GetId(), analyzer.OriginalVersion)
 	return key
 }
 
@@ -120,7 +122,7 @@ func (f *fixture) checkRanking(r *read, query *textquery.Query, topK int) (isCom
 }
 
 func (m *model) checkRandomRanking(r *read) {
-	key, _ := m.collection.FindTextColumn(testTextIndex.Id)
+	key, _ := m.collection.FindTextColumn(testTextIndex.Id, analyzer.OriginalVersion)
 	query := m.drawTextQuery(key)
 	isComplete, err := m.checkRanking(r, query, 1+m.drawSkewed(100))
 	if m.completeCount += int(convertBool(isComplete)); err == nil {
@@ -145,7 +147,7 @@ func TestRankingsEqualPlainScoring(t *testing.T) {
 			for step := range 400 {
 				// The index is added to a collection with rows, and again after each restart.
 				if step >= 20 {
-					m.collection.SetTextIndex(testTextIndex)
+					m.collection.SetTextIndex(testTextIndex, analyzer.OriginalVersion)
 				}
 				m.runStep(seed >= 3)
 			}
@@ -190,12 +192,72 @@ func TestStatisticsCountOnlyTheLiveRowsOfTheReadShards(t *testing.T) {
 	f.writeCaptions(0, 90, func(int) string { return "new words" })
 	f.writeRows(f.shards[0], record.Row{Key: []byte("0"), Deleted: true})
 	r := f.beginRead(func(shardIndex int) bool { return shardIndex == 0 })
-	ranking := f.collection.StartRanking(textquery.New(key, []textquery.Term{{Word: "absent"}, {Word: "new"}, {Word: "old"}, {Word: "word"}}, false, 1), r.applied)
+	statistics, _ := f.computeStatistics(r, key, true, "absent", "new", "old", "word")
+	require.Equal(t, TextStatistics{WordCount: 44*2 + 5*4, MatchCounts: []uint64{0, 44, 5, 49}}, statistics)
+}
+
+// computeStatistics takes words that ascend. testedCount is the number of rows whose liveness has been tested.
+func (f *fixture) computeStatistics(r *read, key termquery.Column, countsWords bool, words ...string) (_ TextStatistics, testedCount int) {
+	var terms []textquery.Term
+	for _, word := range words {
+		terms = append(terms, textquery.Term{Word: word})
+	}
+	var liveRowCount int64
+	for _, view := range r.views {
+		if view != nil {
+			liveRowCount += view.LiveRowCount()
+		}
+	}
+	ranking := f.collection.StartRanking(textquery.New(key, terms, false, 1), r.applied)
 	defer ranking.Release()
-	require.Equal(t, TextStatistics{WordCount: 44*2 + 5*4, MatchCounts: []uint64{0, 44, 5, 49}}, ranking.ComputeStatistics(49, func(id RowID) bool {
-		_, isLive := r.views[id.GetShardIndex()].FindLiveRow(id.GetPosition())
-		return isLive
-	}))
+	statistics, err := ranking.ComputeStatistics(liveRowCount, countsWords, func(rows []RowID) ([]RowID, error) {
+		require.True(f.t, slices.IsSorted(rows))
+		testedCount += len(rows)
+		return slices.DeleteFunc(rows, func(id RowID) bool {
+			_, isLive := r.views[id.GetShardIndex()].FindLiveRow(id.GetPosition())
+			return !isLive
+		}), nil
+	})
+	require.NoError(f.t, err)
+	return statistics, testedCount
+}
+
+// disableMerges keeps the superseded rows in the files of a test.
+func disableMerges(n *Node) { n.maxMergedRowCount = 0 }
+
+func TestStatisticsOfARareWordAreExactAfterManyUpdates(t *testing.T) {
+	f := newFixture(t, 2, disableMerges)
+	key := f.setTextIndex(testTextIndex)
+	f.writeCaptions(0, 60_000, func(index int) string { return []string{"cat photo", "dog photo"}[index/57_000] })
+	for range 500 {
+		f.writeCaptions(0, 40, func(int) string { return "eiffel photo" })
+	}
+	for range 3 {
+		f.writeCaptions(57_000, 3000, func(int) string { return "dog photo" })
+	}
+	statistics, _ := f.computeStatistics(f.beginRead(nil), key, false, "dog", "eiffel")
+	require.Equal(t, []uint64{3000, 40}, statistics.MatchCounts)
+	statistics, testedCount := f.computeStatistics(f.beginRead(nil), key, false, "cat")
+	require.InEpsilon(t, 57_000-40, statistics.MatchCounts[0], 0.01)
+	require.Less(t, testedCount, 3*minLivePostingCount)
+}
+
+func TestWordCountOmitsTheLengthsOfSupersededRows(t *testing.T) {
+	for _, rowCount := range []int{20_000, 3 * liveLengthCount} {
+		f := newFixture(t, 4, disableMerges)
+		key := f.setTextIndex(testTextIndex)
+		getCaption := func(index int) string { return strings.Repeat("a ", 1+index%7) }
+		f.writeCaptions(0, rowCount/4, func(int) string { return strings.Repeat("keyword ", 50) })
+		f.writeCaptions(0, rowCount, getCaption)
+		expected := 0
+		for index := range rowCount {
+			expected += len(getCaption(index)) / 2
+		}
+		statistics, _ := f.computeStatistics(f.beginRead(nil), key, true)
+		if require.InEpsilon(t, expected, statistics.WordCount, 0.02); rowCount <= liveLengthCount {
+			require.EqualValues(t, expected, statistics.WordCount)
+		}
+	}
 }
 
 func TestStatisticsOfAFrequentWordOmitItsSupersededRows(t *testing.T) {
@@ -208,12 +270,8 @@ func TestStatisticsOfAFrequentWordOmitItsSupersededRows(t *testing.T) {
 	f.writeCaptions(rowCount/3, rowCount/3, func(int) string { return "cat photo" })
 	for _, shardCount := range []int{2, 1} {
 		r, liveRowCount := f.beginRead(func(shardIndex int) bool { return shardIndex < shardCount }), rowCount/2*shardCount
-		ranking := f.collection.StartRanking(textquery.New(key, []textquery.Term{{Word: "cat"}, {Word: "dog"}, {Word: "draft"}, {Word: "photo"}}, false, 1), r.applied)
-		counts := ranking.ComputeStatistics(int64(liveRowCount), func(id RowID) bool {
-			_, isLive := r.views[id.GetShardIndex()].FindLiveRow(id.GetPosition())
-			return isLive
-		}).MatchCounts
-		ranking.Release()
+		statistics, _ := f.computeStatistics(r, key, false, "cat", "dog", "draft", "photo")
+		counts := statistics.MatchCounts
 		require.InEpsilon(t, liveRowCount*2/3, counts[0], 0.15)
 		require.InEpsilon(t, liveRowCount*2/9, counts[1], 0.15)
 		require.Less(t, counts[2], uint64(liveRowCount/100))
@@ -248,4 +306,34 @@ func TestTextColumnFollowsTheCatalog(t *testing.T) {
 		entries, _ := os.ReadDir(f.directory)
 		return len(entries) == 1 && entries[0].Name() == stateFileName
 	}, time.Minute, time.Millisecond)
+}
+
+func TestTextIndexOfAnEarlierAnalyzerServesDuringItsRebuild(t *testing.T) {
+	f := newFixture(t, 1, useSmallFiles)
+	f.writeCaptions(0, 100, func(int) string { return "plage\u202f!" })
+	originalKey := f.setTextIndex(testTextIndex)
+	_, err := f.collection.FindTextColumn(testTextIndex.Id, analyzer.LatestVersion)
+	require.ErrorIs(t, err, ErrTextIndexUnknown)
+
+	f.faults.SetRules(faults.Rule{Point: FaultWriteFile, Action: faults.Hang})
+	f.collection.SetTextIndex(testTextIndex, analyzer.LatestVersion)
+	require.Equal(t, testTextIndex.Id, f.collection.GetBuiltTextIndexID(0, 100))
+	require.False(t, f.collection.HasLatestTextColumn(testTextIndex.Id, 0, 100))
+	f.faults.SetRules()
+	f.waitUntilIdle()
+	require.True(t, f.collection.HasLatestTextColumn(testTextIndex.Id, 0, 100))
+	latestKey, err := f.collection.FindTextColumn(testTextIndex.Id, analyzer.LatestVersion)
+	require.NoError(t, err)
+	for key, expected := range map[termquery.Column][]uint64{originalKey: {0, 100}, latestKey: {100, 0}} {
+		statistics, _ := f.computeStatistics(f.beginRead(nil), key, false, "plage", "plage ")
+		require.Equal(t, expected, statistics.MatchCounts)
+	}
+
+	rebuilt := testTextIndex.CloneVT()
+	rebuilt.AnalyzerVersion = uint32(analyzer.LatestVersion)
+	f.collection.SetTextIndex(rebuilt, analyzer.LatestVersion)
+	_, err = f.collection.FindTextColumn(testTextIndex.Id, analyzer.OriginalVersion)
+	require.ErrorIs(t, err, ErrTextIndexRebuilt)
+	require.Len(t, f.collection.getColumns(), 1)
+	require.Equal(t, testTextIndex.Id, f.collection.GetBuiltTextIndexID(0, 100))
 }

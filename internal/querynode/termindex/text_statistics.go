@@ -1,13 +1,23 @@
 package termindex
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 const (
-	// maxSummedRowCount bounds the rows whose liveness one sum of TextStatistics tests. A larger sum is estimated.
-	maxSummedRowCount = 4096
-	// An estimate tests about sampleSize postings, from at most maxSampledBlockCount blocks of each source.
-	sampleSize, maxSampledBlockCount = 1024, 256
-	unlimitedCost                    = 1e20
+	// The sample of a word's postings grows until it has minLivePostingCount live rows, or is complete. A word with fewer live rows
+	// is therefore counted exactly, however many superseded rows have it.
+	minLivePostingCount = 4096
+	// The sample of the row lengths is expected to have liveLengthCount live rows, and has at most about maxLengthCount rows.
+	liveLengthCount, maxLengthCount = 1 << 16, 1 << 20
+	// A sample takes about rowsPerSampledBlock rows from each of at least minSampledBlockCount blocks of a source.
+	// A block has about rowsPerBlock rows.
+	rowsPerSampledBlock, minSampledBlockCount, rowsPerBlock = 8, 16, 48
+	// The liveness of about testedBatchSize rows is tested at once.
+	testedBatchSize = 4096
+	unlimitedCost   = 1e20
 )
 
 // TextStatistics describes the live rows of some shards.
@@ -17,110 +27,202 @@ type TextStatistics struct {
 	MatchCounts []uint64
 }
 
-// ComputeStatistics returns exact sums where few rows contribute, which is where a superseded row could change a ranking. The views
-// have liveRowCount rows outside the uncovered ranges, which isLive recognizes.
+// DeadRowRemover returns the live ones of rows, which ascend. It may overwrite rows.
+type DeadRowRemover func(rows []RowID) ([]RowID, error)
+
+// ComputeStatistics returns exact sums where few live rows contribute, and otherwise estimates from samples. The views have
+// liveRowCount rows outside the uncovered ranges. WordCount is 0 unless countsWords is set. The error is ErrCorrupt, or that of removeDeadRows.
 // The query must not require all terms, and FindNextRows must not have been called.
-func (r *Ranking) ComputeStatistics(liveRowCount int64, isLive func(RowID) bool) TextStatistics {
-	var indexedRowCount, wordCount int64
-	for _, source := range r.sources {
-		if source.segment != nil {
-			indexedRowCount, wordCount = indexedRowCount+source.segment.GetIndexedRowCount(), wordCount+source.segment.GetWordCount()
-		} else {
-			indexedRowCount, wordCount = indexedRowCount+int64(len(source.rows.rowIDs)), wordCount+source.rows.wordCount
-		}
+func (r *Ranking) ComputeStatistics(liveRowCount int64, countsWords bool, removeDeadRows DeadRowRemover) (TextStatistics, error) {
+	s := &rowSampler{ranking: r, sources: r.sources, removeDeadRows: removeDeadRows, liveRowCount: float64(liveRowCount)}
+	for index := range s.sources {
+		s.indexedRowCount += s.sources[index].listAllRows().rowCount
 	}
-	// Keys are hashed, so the live rows of the read shards are a sample of the indexed ones.
-	liveShare := float64(liveRowCount) / float64(max(indexedRowCount, 1))
-	statistics := TextStatistics{WordCount: uint64(float64(wordCount) * liveShare)}
-	if indexedRowCount <= 4*maxSummedRowCount {
-		statistics.WordCount = uint64(r.sumLiveRows(isLive, r.listRowLengths))
+	var statistics TextStatistics
+	if countsWords {
+		statistics.WordCount = uint64(math.Round(s.countLiveWords()))
 	}
 	for termIndex := range r.query.Terms {
-		var count uint64
-		for _, source := range r.sources {
-			if list := source.terms[termIndex].list; list != nil {
-				count += uint64(list.GetCount())
+		statistics.MatchCounts = append(statistics.MatchCounts, uint64(math.Round(s.countLivePostings(termIndex))))
+	}
+	return statistics, s.err
+}
+
+// sampledList is the postings of one word in a source, or all indexed rows of the source.
+type sampledList struct {
+	source *textSource
+	// postings is nil for all rows. Only then is wordCount set.
+	postings            wordList
+	rowCount, wordCount float64
+}
+
+func (s *textSource) listAllRows() sampledList {
+	if s.segment != nil {
+		return sampledList{source: s, rowCount: float64(s.segment.GetIndexedRowCount()), wordCount: float64(s.segment.GetWordCount())}
+	}
+	return sampledList{source: s, rowCount: float64(len(s.rows.rowIDs)), wordCount: float64(s.rows.wordCount)}
+}
+
+// appendBlock appends the rows of the block that has the row number start, and returns the start of the next block.
+func (l *sampledList) appendBlock(b *scoredBatch, start uint32) (next uint32) {
+	if l.postings != nil {
+		b.rows, b.frequencies, next = l.postings.AppendPostings(b.rows, b.frequencies[:0], start, start+1, unlimitedCost, len(b.rows)+1)
+		return next
+	}
+	if next = min(start+rowsPerBlock, l.source.getRowCount()); l.source.segment != nil {
+		b.rows = l.source.segment.AppendIndexedRows(b.rows, start, next)
+		return next
+	}
+	for row := start; row < next; row++ {
+		b.rows = append(b.rows, row)
+	}
+	return next
+}
+
+// rowSample sums the sampled rows of one list. Rows of the shards that the views omit count as dead.
+type rowSample struct{ rowCount, liveRowCount, wordCount, liveWordCount float64 }
+
+// rowSampler tests samples of the rows of a ranking for their liveness.
+type rowSampler struct {
+	ranking                       *Ranking
+	sources                       []textSource
+	removeDeadRows                DeadRowRemover
+	liveRowCount, indexedRowCount float64
+	ids                           []RowID
+	// err ends all further samples.
+	err error
+}
+
+func (s *rowSampler) getLiveShare() float64 { return s.liveRowCount / max(s.indexedRowCount, 1) }
+
+// countLiveWords scales the exact words of each source by the live share of the words in its sample. The result thus has no error
+// from the lengths of the rows as long as few are dead.
+func (s *rowSampler) countLiveWords() float64 {
+	var lists []sampledList
+	var wordCount float64
+	for index := range s.sources {
+		lists = append(lists, s.sources[index].listAllRows())
+		wordCount += lists[index].wordCount
+	}
+	if liveShare := s.getLiveShare(); liveShare == 0 || liveShare == 1 {
+		return wordCount * liveShare
+	}
+	share := min(liveLengthCount/s.liveRowCount, maxLengthCount/s.indexedRowCount)
+	var liveRowCount, liveWordCount float64
+	for _, list := range lists {
+		sample := s.sampleList(&list, share)
+		liveRowCount += list.rowCount * sample.liveRowCount / max(sample.rowCount, 1)
+		liveWordCount += list.wordCount * sample.liveWordCount / max(sample.wordCount, 1)
+	}
+	if liveRowCount == 0 {
+		return wordCount * s.getLiveShare()
+	}
+	return liveWordCount * s.liveRowCount / liveRowCount
+}
+
+// countLivePostings returns the number of live rows with a term. An estimate is the term's postings times the live share of all rows,
+// which changes least between two reads, as far as the error of the sample permits.
+func (s *rowSampler) countLivePostings(termIndex int) float64 {
+	var lists []sampledList
+	var postingCount float64
+	for index := range s.sources {
+		if postings := s.sources[index].terms[termIndex].list; postings != nil {
+			lists = append(lists, sampledList{source: &s.sources[index], postings: postings, rowCount: float64(postings.GetCount())})
+			postingCount += float64(postings.GetCount())
+		}
+	}
+	scaledCount := postingCount * s.getLiveShare()
+	if scaledCount == 0 || scaledCount == postingCount {
+		return scaledCount
+	}
+	const plannedCount = 1.25 * minLivePostingCount
+	for share := plannedCount / scaledCount; s.err == nil; {
+		var estimate, sampledCount float64
+		for _, list := range lists {
+			sample := s.sampleList(&list, share)
+			estimate, sampledCount = estimate+list.rowCount*sample.liveRowCount/max(sample.rowCount, 1), sampledCount+sample.liveRowCount
+		}
+		if share >= 1 {
+			return estimate
+		} else if sampledCount >= minLivePostingCount {
+			// This is four standard errors of independent rows, because the rows of a block tend to be superseded together.
+			margin := 4 * estimate * math.Sqrt(max(1-estimate/postingCount, 0)/sampledCount)
+			return min(max(scaledCount, estimate-margin), estimate+margin)
+		}
+		share *= max(plannedCount/max(sampledCount, 1), 2)
+	}
+	return 0
+}
+
+// sampleList tests about share of the rows of list, or all of them if share is at least 1.
+func (s *rowSampler) sampleList(list *sampledList, share float64) rowSample {
+	// The blocks of a sample can miss the postings of a word that only consecutive rows have.
+	for share = max(share, minSampledBlockCount/max(list.rowCount, 1)); ; share *= 4 {
+		if sample := s.sampleBlocks(list, share); share >= 1 || sample.rowCount >= share*list.rowCount/4 || s.err != nil {
+			return sample
+		}
+	}
+}
+
+// computeFraction spreads any arithmetic sequence of numbers evenly over [0, 1), and is the same for each read.
+func computeFraction(number uint32) float64 { return float64(number*0x9e3779b9) / (1 << 32) }
+
+// sampleBlocks divides the row numbers into equal intervals, and reads one block of each. The block's offset in its interval varies,
+// because the runs of a file are about equally long, and their first rows are superseded first.
+func (s *rowSampler) sampleBlocks(list *sampledList, share float64) (sample rowSample) {
+	b, endRow := &s.ranking.batch, list.source.getRowCount()
+	intervalSize, keptShare := 0.0, share
+	if blockCount := max(share*list.rowCount/rowsPerSampledBlock, minSampledBlockCount); blockCount*rowsPerBlock < list.rowCount {
+		intervalSize, keptShare = float64(endRow)/blockCount, share*list.rowCount/(blockCount*rowsPerBlock)
+	}
+	for interval, next := uint32(0), uint32(0); next < endRow && s.err == nil; {
+		s.err = guardReads(s.ranking.layout.iterateSegments, func() error {
+			for b.rows = b.rows[:0]; next < endRow && len(b.rows) < testedBatchSize; interval++ {
+				if next = max(next, uint32((float64(interval)+computeFraction(interval))*intervalSize)); next < endRow {
+					next = list.appendBlock(b, next)
+				}
 			}
+			b.rows = slices.DeleteFunc(b.rows, func(row uint32) bool { return computeFraction(row) >= keptShare })
+			s.convertBatch(list, &sample)
+			return nil
+		})
+		// This reads the files of rows, whose page faults guardReads does not accept.
+		if s.err == nil {
+			s.err = s.addLiveRows(&sample)
 		}
-		statistics.MatchCounts = append(statistics.MatchCounts, r.countLivePostings(termIndex, count, liveShare, isLive))
 	}
-	return statistics
+	return sample
 }
 
-// countLivePostings is exact if postingCount, that of the term in all sources, is at most maxSummedRowCount.
-//
-// Otherwise it scales postingCount by liveShare, which changes least between two reads, as far as a sample of the postings permits.
-// liveShare alone would keep a word frequent after an update has removed it from nearly all rows.
-func (r *Ranking) countLivePostings(termIndex int, postingCount uint64, liveShare float64, isLive func(RowID) bool) uint64 {
-	total, sampledShare := float64(postingCount), 1.0
-	if postingCount > maxSummedRowCount {
-		sampledShare = sampleSize / total
+// convertBatch adds the rows of the ranking's batch to sample. It leaves those of the views in scoredRows, with their lengths as scores.
+func (s *rowSampler) convertBatch(list *sampledList, sample *rowSample) {
+	r, b := s.ranking, &s.ranking.batch
+	r.scoredRows, b.lengths = r.scoredRows[:0], resizeZeroed(b.lengths, len(b.rows))
+	if list.postings == nil && len(b.rows) > 0 {
+		list.source.readLengths(b.rows, b.lengths)
 	}
-	liveCount := r.sumLiveRows(isLive, func(source *textSource) { r.samplePostings(source.terms[termIndex].list, source, sampledShare) })
-	if postingCount > maxSummedRowCount {
-		// This is two standard errors of the sample.
-		margin := 2 * math.Sqrt(liveCount*max(total-liveCount, 0)/sampleSize)
-		liveCount = min(max(total*liveShare, liveCount-margin, 0), liveCount+margin)
-	}
-	return uint64(math.Round(liveCount))
-}
-
-// sumLiveRows sums the scores of the live rows that fillBatch puts in r.batch for each source.
-func (r *Ranking) sumLiveRows(isLive func(RowID) bool, fillBatch func(*textSource)) (sum float64) {
-	r.scoredRows = r.scoredRows[:0]
-	r.guardReads(func() {
-		for sourceIndex := range r.sources {
-			r.batch.rows, r.batch.scores = r.batch.rows[:0], r.batch.scores[:0]
-			fillBatch(&r.sources[sourceIndex])
-			r.appendBatch(&r.sources[sourceIndex], 0)
-		}
-	})
-	// isLive reads the files of rows, whose page faults guardReads does not accept.
-	for _, row := range r.scoredRows {
-		if isLive(row.ID) {
-			sum += float64(row.Score)
+	for index, row := range b.rows {
+		sample.rowCount, sample.wordCount = sample.rowCount+1, sample.wordCount+float64(b.lengths[index])
+		if id, isRead := list.source.getRowID(row, r.applied); isRead {
+			r.scoredRows = append(r.scoredRows, ScoredRow{id, float32(b.lengths[index])})
 		}
 	}
-	return sum
-}
-
-// listRowLengths scores each row of source with its length.
-func (r *Ranking) listRowLengths(source *textSource) {
-	b := &r.batch
-	if source.segment != nil {
-		b.rows = source.segment.AppendIndexedRows(b.rows, 0, source.getRowCount())
-	} else {
-		for row := range source.getRowCount() {
-			b.rows = append(b.rows, row)
-		}
-	}
-	if b.lengths = resizeKeeping(b.lengths, len(b.rows)); len(b.rows) > 0 {
-		source.readLengths(b.rows, b.lengths)
-	}
-	for _, length := range b.lengths {
-		b.scores = append(b.scores, float32(length))
+	if list.source.segment == nil {
+		slices.SortFunc(r.scoredRows, func(left, right ScoredRow) int { return cmp.Compare(left.ID, right.ID) })
 	}
 }
 
-// samplePostings selects about share of the rows of list, which may be nil, and scores each with the postings that it represents.
-func (r *Ranking) samplePostings(list wordList, source *textSource, share float64) {
-	if list == nil {
-		return
+// addLiveRows follows convertBatch.
+func (s *rowSampler) addLiveRows(sample *rowSample) error {
+	s.ids = s.ids[:0]
+	for _, row := range s.ranking.scoredRows {
+		s.ids = append(s.ids, row.ID)
 	}
-	b, rowCount, skippedRowCount := &r.batch, source.getRowCount(), uint64(0)
-	if share < 1 {
-		skippedRowCount = uint64(rowCount / maxSampledBlockCount)
+	liveIDs, err := s.removeDeadRows(s.ids)
+	for _, row := range s.ranking.scoredRows {
+		if len(liveIDs) > 0 && liveIDs[0] == row.ID {
+			sample.liveRowCount, sample.liveWordCount, liveIDs = sample.liveRowCount+1, sample.liveWordCount+float64(row.Score), liveIDs[1:]
+		}
 	}
-	b.frequencies = b.frequencies[:0]
-	for start := uint64(0); start < uint64(rowCount); {
-		var next uint32
-		b.rows, b.frequencies, next = list.AppendPostings(b.rows, b.frequencies, uint32(start), rowCount, unlimitedCost, len(b.rows)+1)
-		start = uint64(next) + skippedRowCount
-	}
-	count := min(int(math.Ceil(share*float64(list.GetCount()))), len(b.rows))
-	for index := range count {
-		b.rows[index] = b.rows[(2*index+1)*len(b.rows)/(2*count)]
-		b.scores = append(b.scores, float32(list.GetCount())/float32(count))
-	}
-	b.rows = b.rows[:count]
+	return err
 }

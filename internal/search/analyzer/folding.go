@@ -29,12 +29,15 @@ var caseFolder = cases.Fold()
 type folder struct{ decomposed, stripped []byte }
 
 // appendFolded appends segment without case, accents and compatibility forms, or nothing if it has neither a letter nor a number.
-func (f *folder) appendFolded(buffer, segment []byte) []byte {
+func (f *folder) appendFolded(buffer, segment []byte, version Version) (_ []byte, isASCII bool) {
 	start, isWord := len(buffer), false
 	for _, character := range segment {
 		switch {
 		case character >= utf8.RuneSelf:
-			return f.appendFoldedUnicode(buffer[:start], segment)
+			if buffer = buffer[:start]; bytes.ContainsFunc(segment, isLetterOrNumber) {
+				buffer = append(buffer, f.foldUnicode(segment, version)...)
+			}
+			return buffer, false
 		case (character|0x20)-'a' < 26:
 			character, isWord = character|0x20, true
 		case character-'0' < 10:
@@ -43,29 +46,29 @@ func (f *folder) appendFolded(buffer, segment []byte) []byte {
 		buffer = append(buffer, character)
 	}
 	if !isWord {
-		return buffer[:start]
+		return buffer[:start], true
 	}
-	return buffer
+	return buffer, true
 }
 
 func isLetterOrNumber(character rune) bool {
 	return unicode.IsLetter(character) || unicode.IsNumber(character)
 }
 
-func (f *folder) appendFoldedUnicode(buffer, segment []byte) []byte {
-	if !bytes.ContainsFunc(segment, isLetterOrNumber) {
-		return buffer
-	}
+// foldUnicode returns segment without case, accents and compatibility forms. The result is valid until the next call.
+func (f *folder) foldUnicode(segment []byte, version Version) []byte {
 	// Case folding can produce a composed letter, and a decomposition an uppercase one.
 	f.decomposed = norm.NFKD.Append(f.decomposed[:0], segment...)
 	f.decomposed, f.stripped = norm.NFKD.Append(f.decomposed[:0], caseFolder.Bytes(f.decomposed)...), f.stripped[:0]
 	for _, character := range string(f.decomposed) {
 		if replacement, exists := replacements[character]; exists {
 			f.stripped = append(f.stripped, replacement...)
+		} else if version != OriginalVersion && unicode.Is(unicode.Cherokee, character) {
+			// caseFolder exchanges the two cases of Cherokee.
+			f.stripped = utf8.AppendRune(f.stripped, unicode.ToUpper(character))
 		} else if !unicode.In(character, optionalMarks, unicode.Cf, unicode.Variation_Selector) {
 			f.stripped = utf8.AppendRune(f.stripped, character)
 		}
 	}
-	// norm.NFC.Append would combine the first character with the previous word in buffer.
-	return append(buffer, norm.NFC.Bytes(f.stripped)...)
+	return norm.NFC.Bytes(f.stripped)
 }

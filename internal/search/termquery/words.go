@@ -11,21 +11,26 @@ import (
 const settingSeparator = "\xfd"
 
 // NewWordColumn returns the column of a text index. Its name holds everything that determines the words of a row.
-func NewWordColumn(language analyzer.Language, attributeNames []string) Column {
-	return Column{strings.Join(append([]string{analyzer.Version, string(language)}, attributeNames...), settingSeparator), KindWords}
+func NewWordColumn(settings analyzer.Settings, attributeNames []string) Column {
+	return Column{strings.Join(append([]string{settings.Version.GetName(), string(settings.Language)}, attributeNames...), settingSeparator), KindWords}
 }
 
 // wordSource is the decoded name of a column of words.
 type wordSource struct {
-	language analyzer.Language
+	settings analyzer.Settings
 	paths    [][]string
 }
 
 func parseWordSource(name string) (source wordSource) {
 	for index, setting := range strings.Split(name, settingSeparator) {
-		if index == 1 {
-			source.language = analyzer.Language(setting)
-		} else if index > 1 {
+		switch {
+		case index == 0 && setting == analyzer.OriginalVersion.GetName():
+			source.settings.Version = analyzer.OriginalVersion
+		case index == 0:
+			source.settings.Version = analyzer.LatestVersion
+		case index == 1:
+			source.settings.Language = analyzer.Language(setting)
+		default:
 			source.paths = append(source.paths, strings.Split(setting, "."))
 		}
 	}
@@ -38,7 +43,7 @@ func (e *Extractor) addWords(encodedAttributes []byte) {
 	defer words.Release()
 	addString := func(value attributes.Value) {
 		if value.Kind == attributes.KindString {
-			e.terms, e.ends = words.AppendWords(e.terms, e.ends, e.words.language, value.Bytes())
+			e.terms, e.ends = words.AppendWords(e.terms, e.ends, e.words.settings, value.Bytes())
 		}
 	}
 	for _, path := range e.words.paths {

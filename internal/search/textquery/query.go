@@ -20,13 +20,13 @@ import (
 const saturation = 1.2
 
 // ParseText returns the distinct words of text in ascending order, and how often it has each. No character of text is an operator.
-func ParseText(language analyzer.Language, text string) (words []string, counts []uint32, _ error) {
+func ParseText(settings analyzer.Settings, text string) (words []string, counts []uint32, _ error) {
 	if len(text) > limits.MaxTextSize {
 		return nil, nil, fmt.Errorf("value has %d bytes, expected at most %d", len(text), limits.MaxTextSize)
 	} else if !utf8.ValidString(text) {
 		return nil, nil, fmt.Errorf("value %.64q is not valid UTF-8", text)
 	}
-	buffer, ends := new(analyzer.Analyzer).AppendWords(nil, []uint32{0}, language, []byte(text))
+	buffer, ends := new(analyzer.Analyzer).AppendQueryWords(nil, []uint32{0}, settings, []byte(text))
 	for index := range len(ends) - 1 {
 		word := string(buffer[ends[index]:ends[index+1]])
 		wordIndex, isRepeated := slices.BinarySearch(words, word)
