@@ -137,14 +137,14 @@ type modelSortKey struct {
 	text, key string
 }
 
-func newModelSortKey(key string, value any) modelSortKey {
+func newModelSortKey(key string, value any, sortsTimesAsText bool) modelSortKey {
 	switch typed := value.(type) {
 	case bool:
 		return modelSortKey{1, 0, fmt.Sprint(typed), key}
 	case float64:
 		return modelSortKey{2, typed, "", key}
 	case string:
-		if instant, err := time.Parse(time.RFC3339, typed); err == nil {
+		if instant, err := time.Parse(time.RFC3339, typed); err == nil && !sortsTimesAsText {
 			return modelSortKey{4, float64(instant.Unix()), "", key}
 		}
 		return modelSortKey{3, 0, typed, key}
@@ -156,7 +156,7 @@ func newModelSortKey(key string, value any) modelSortKey {
 func (m *mixedModel) checkOrderedScan(expression string, matches []modelRow, order *querypb.ScanOrder, limit, maxPageCount int) {
 	var expected []modelSortKey
 	for _, row := range matches {
-		expected = append(expected, newModelSortKey(row.key, m.getValue(row.key, order.Attribute)))
+		expected = append(expected, newModelSortKey(row.key, m.getValue(row.key, order.Attribute), order.SortsTimesAsText))
 	}
 	slices.SortFunc(expected, func(left, right modelSortKey) int {
 		result := cmp.Or(cmp.Compare(left.typeRank, right.typeRank), cmp.Compare(left.number, right.number), strings.Compare(left.text, right.text))
@@ -168,7 +168,7 @@ func (m *mixedModel) checkOrderedScan(expression string, matches []modelRow, ord
 	if len(expected) > limit*maxPageCount && m.random.IntN(4) > 0 {
 		index := m.random.IntN(len(expected))
 		order.StartKey, expected = expected[index].key, expected[index+1:]
-		order.StartValue = termquery.NewOrder(order.Attribute, false).AppendValue(nil, m.rows[order.StartKey].encoded)
+		order.StartValue = termquery.NewOrder(order.Attribute, false, order.SortsTimesAsText).AppendValue(nil, m.rows[order.StartKey].encoded)
 	}
 	for range maxPageCount {
 		response, err := m.node.Scan(m.t.Context(), &querypb.ScanRequest{Selection: m.selectHeads(testTimeout), Filter: expression, Limit: uint32(limit), Order: order})
@@ -216,6 +216,7 @@ func TestFacetsAndOrderedScansEqualAPlainEvaluation(t *testing.T) {
 			for _, name := range []string{"price", "mixed", "isSafe", "camera.make", "absent"} {
 				m.checkOrderedScan(expression, matches, &querypb.ScanOrder{Attribute: name, IsDescending: m.random.IntN(2) == 0}, []int{1, 20, 1500}[m.random.IntN(3)], 3)
 			}
+			m.checkOrderedScan(expression, matches, &querypb.ScanOrder{Attribute: "mixed", IsDescending: step%2 == 0, SortsTimesAsText: true}, 700, 3)
 		}
 		m.waitForColumns(termquery.Column{Name: "contributor"}, termquery.Column{Name: "keywords"}, termquery.Column{Name: "keywords", Kind: termquery.KindElements})
 	}
@@ -226,7 +227,7 @@ func TestFacetsAndOrderedPagesOfAllRowsNeedNoFullPass(t *testing.T) {
 	m := startMixedModel(t)
 	m.writeMixedRows(2*minFullPassRowCount, 1<<20, 0)
 	m.checkCount("true", m.listMatches("true"))
-	m.waitForColumns(keyColumn, termquery.Column{Name: "owner"}, termquery.NewOrder("isSafe", false).Column, termquery.NewOrder("price", false).Column)
+	m.waitForColumns(keyColumn, termquery.Column{Name: "owner"}, termquery.NewOrder("isSafe", false, false).Column, termquery.NewOrder("price", false, false).Column)
 	// No read can run a full pass while the test holds the slot.
 	slot := m.node.getAssignment()[m.schema.Id].indexes.fullPassSlot
 	slot <- struct{}{}

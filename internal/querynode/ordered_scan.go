@@ -36,7 +36,7 @@ type orderedScan struct {
 
 // scanInOrder answers a request with an order from shards, which must not be empty. filter may be nil.
 func (n *queryNode) scanInOrder(ctx context.Context, indexes *collectionIndexSet, shards []*servedShard, filter *rowFilter, request *querypb.ScanRequest) (*querypb.ScanResponse, error) {
-	order := termquery.NewOrder(strings.Clone(request.Order.Attribute), request.Order.IsDescending)
+	order := termquery.NewOrder(strings.Clone(request.Order.Attribute), request.Order.IsDescending, request.Order.SortsTimesAsText)
 	if filter == nil {
 		filter = newAllRowsFilter(order.Column)
 	}

@@ -34,7 +34,8 @@ func (r *Reader) ReadOrderedPage(ctx context.Context, scan Scan, reservation *Ro
 			return client.Scan(ctx, request)
 		}
 	}
-	order, asksForAllRows := termquery.NewOrder(scan.Options.Order.Attribute, scan.Options.Order.IsDescending), false
+	requested := scan.Options.Order
+	order, asksForAllRows := termquery.NewOrder(requested.Attribute, requested.IsDescending, requested.SortsTimesAsText), false
 	_, position, err := ReadShards(ctx, r, scan.Route, Query[*querypb.ScanResponse]{
 		Shards: scan.Route.AllShards, Rows: reservation,
 		Send: newSend(func(share float64) int { return vector.ComputeSampleCapacity(scan.Limit, share) }),

@@ -8,7 +8,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
@@ -70,7 +72,14 @@ func (r *reader) scanRows(ctx context.Context, request *veclogv1.ScanRequest) (*
 		},
 	}
 	if request.OrderBy != "" {
-		scan.Options.Order = &querypb.ScanOrder{Attribute: request.OrderBy, IsDescending: request.Descending, StartValue: cursor.value, StartKey: cursor.next.Key}
+		if request.Cursor == "" {
+			declaredType, _ := route.Attributes.GetType(request.OrderBy) // validateScan has returned its error.
+			cursor.sortsTimesAsText = declaredType == attributeschema.String && r.Catalog.GetState().FeatureVersion >= feature.Version6
+		}
+		scan.Options.Order = &querypb.ScanOrder{
+			Attribute: request.OrderBy, IsDescending: request.Descending, SortsTimesAsText: cursor.sortsTimesAsText,
+			StartValue: cursor.value, StartKey: cursor.next.Key,
+		}
 	}
 	vectorSize := 0
 	if request.IncludeVector {

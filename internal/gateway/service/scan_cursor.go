@@ -17,8 +17,8 @@ import (
 
 // docs/formats/cursor.md specifies the layout.
 const (
-	cursorVersion, orderedCursorVersion = 1, 2
-	cursorHeaderSize                    = 22
+	cursorVersion, orderedCursorVersion, textOrderedCursorVersion = 1, 2, 3
+	cursorHeaderSize                                              = 22
 )
 
 var errMalformedCursor = errors.New("expected the next_cursor of an earlier page")
@@ -33,6 +33,8 @@ type scanCursor struct {
 	// orderHash is computeOrderHash of the scan. Unless that is 0, value is the termquery.SortKey.Value of the row with next.Key.
 	orderHash uint64
 	value     []byte
+	// sortsTimesAsText is that of querypb.ScanOrder. The first page decides it, so that an upgrade cannot change the order of a scan.
+	sortsTimesAsText bool
 }
 
 // computeOrderHash returns 0 exactly if request has no order_by.
@@ -47,6 +49,9 @@ func (c scanCursor) encode() string {
 	data, shardOrSize, orderOrHash := []byte{cursorVersion, 0}, c.next.Shard, c.next.Order
 	if c.orderHash != 0 {
 		data[0], shardOrSize, orderOrHash = orderedCursorVersion, uint32(len(c.value)), c.orderHash
+	}
+	if c.sortsTimesAsText {
+		data[0] = textOrderedCursorVersion
 	}
 	if c.hasRequirement {
 		data[1] = 1
@@ -64,10 +69,11 @@ func decodeCursor(text string) (scanCursor, error) {
 	}
 	cursor := scanCursor{collectionID: binary.LittleEndian.Uint64(data[2:]), next: &querypb.ScanCursor{}, hasRequirement: data[1] != 0}
 	shardOrSize, orderOrHash, key := binary.LittleEndian.Uint32(data[10:]), binary.LittleEndian.Uint64(data[14:]), data[cursorHeaderSize:size]
-	switch {
+	cursor.sortsTimesAsText = data[0] == textOrderedCursorVersion
+	switch isOrdered := data[0] == orderedCursorVersion || cursor.sortsTimesAsText; {
 	case data[0] == cursorVersion:
 		cursor.next.Shard, cursor.next.Order = shardOrSize, orderOrHash
-	case data[0] == orderedCursorVersion && orderOrHash != 0 && int(shardOrSize) < len(key) && shardOrSize <= attributes.MaxSize:
+	case isOrdered && orderOrHash != 0 && int(shardOrSize) < len(key) && shardOrSize <= attributes.MaxSize:
 		cursor.orderHash, cursor.value, key = orderOrHash, key[:shardOrSize], key[shardOrSize:]
 	default:
 		return scanCursor{}, errMalformedCursor

@@ -3,7 +3,6 @@ package facet
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/topk"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
@@ -23,7 +22,7 @@ func compareValues(left, right Value) int {
 	if left.RowCount != right.RowCount {
 		return cmp.Compare(right.RowCount, left.RowCount)
 	}
-	return strings.Compare(string(left.Term), string(right.Term))
+	return termquery.CompareScalars(left.Term, right.Term)
 }
 
 func selectMostFrequent(values []Value, count int) []Value {

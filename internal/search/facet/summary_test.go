@@ -42,6 +42,20 @@ func TestMergeIsExactOrSaysThatItIsNot(t *testing.T) {
 	require.Positive(t, inexactCount)
 }
 
+func TestTiedStringsAscendByTheirBytesEvenIfTheyAreDates(t *testing.T) {
+	var table Table
+	var expected []Value
+	for _, text := range []string{"20240105", "20240220", "20240299", "20241301", "20250101", "98765432"} {
+		table.AddRow(attributes.NewString([]byte(text)))
+		expected = append(expected, Value{termquery.EncodeString(text), 1})
+	}
+	for _, limit := range []int{3, len(expected)} {
+		actual, isExact := MergeSummaries([]Summary{table.Summarize(limit, 0)}, limit)
+		require.True(t, isExact)
+		require.Equal(t, expected[:limit], actual)
+	}
+}
+
 // costlySource makes a table worth pruning.
 type costlySource struct{ *Table }
 

@@ -29,6 +29,9 @@ const (
 	KindElements
 	// KindWords has the words of a text index, without tags. Only NewWordColumn makes such a column.
 	KindWords
+	// KindStrings is KindValues, except that a time has the tag of other text, so that all strings ascend by their bytes.
+	// It requires feature version 6.
+	KindStrings
 )
 
 // Column is the unit of indexing: one kind of terms of one attribute, or of the key.
@@ -41,10 +44,10 @@ type Column struct {
 func (c Column) Clone() Column { return Column{strings.Clone(c.Name), c.Kind} }
 
 // IsValid reports whether this release knows c.Kind.
-func (c Column) IsValid() bool { return c.Kind <= KindWords }
+func (c Column) IsValid() bool { return c.Kind <= KindStrings }
 
 // IsSingleValued reports whether each row has exactly one term.
-func (c Column) IsSingleValued() bool { return c.Kind < KindElements }
+func (c Column) IsSingleValued() bool { return c.Kind < KindElements || c.Kind == KindStrings }
 
 // String returns the operand as a filter names it.
 func (c Column) String() string {
@@ -55,7 +58,7 @@ func (c Column) String() string {
 	if c.Name != KeyColumnName {
 		name = "attributes." + strings.ReplaceAll(c.Name, pathSeparator, ".")
 	}
-	return [...]string{"", "the times of ", "the elements of "}[c.Kind] + name
+	return [...]string{KindInstants: "the times of ", KindElements: "the elements of ", KindStrings: "the strings of "}[c.Kind] + name
 }
 
 // TermPaddingSize is the least spare capacity after the terms of ExtractTerms, so that a caller can load whole words.
@@ -119,7 +122,7 @@ func (e *Extractor) addScalar(value attributes.Value) {
 		return
 	}
 	tag, text := tagText, value.Bytes()
-	if attributes.MayBeTime(text) {
+	if e.column.Kind != KindStrings && attributes.MayBeTime(text) {
 		if instant, isTime := value.ParseTime(); isTime {
 			if tag = tagTimeText; e.column.Kind != KindValues {
 				e.endTerm(appendInstantTerm(e.terms, instant))

@@ -22,10 +22,13 @@ type Order struct {
 	path         []string
 }
 
-// NewOrder returns the order by the attribute with name.
-func NewOrder(name string, isDescending bool) Order {
-	path := SplitAttributeName(name)
-	return Order{Column{GetColumnName(path), KindInstants}, isDescending, path}
+// NewOrder returns the order by the attribute with name. With sortsTimesAsText, no string counts as a time.
+func NewOrder(name string, isDescending, sortsTimesAsText bool) Order {
+	path, kind := SplitAttributeName(name), KindInstants
+	if sortsTimesAsText {
+		kind = KindStrings
+	}
+	return Order{Column{GetColumnName(path), kind}, isDescending, path}
 }
 
 // AppendValue appends the SortKey.Value of a row.
@@ -34,7 +37,9 @@ func (o Order) AppendValue(buffer, encodedAttributes []byte) []byte {
 	if !exists {
 		return buffer
 	}
-	if instant, isTime := value.ParseTime(); isTime {
+	if o.Column.Kind == KindStrings && value.Kind == attributes.KindString {
+		return append(append(buffer, tagText), value.Bytes()...)
+	} else if instant, isTime := value.ParseTime(); isTime {
 		return appendInstantTerm(buffer, instant)
 	}
 	return AppendScalarTerm(buffer, value)

@@ -28,6 +28,17 @@ func IsScalar(term []byte) bool {
 	return len(term) > 0 && term[0] != tagAbsent && term[0] != tagContainer
 }
 
+// CompareScalars orders two results of AppendScalarTerm by their values: booleans, then numbers, then all strings by their bytes.
+// The terms themselves do not ascend like that, because a string that resembles a time has a tag of its own.
+func CompareScalars(left, right Term) int {
+	if isString(left) && isString(right) {
+		left, right = left[1:], right[1:]
+	}
+	return strings.Compare(string(left), string(right))
+}
+
+func isString(term Term) bool { return term != "" && (term[0] == tagText || term[0] == tagTimeText) }
+
 // DecodeScalar reverses AppendScalarTerm. It returns a bool, an attributes.Number or a string, or nil for any other term.
 func DecodeScalar(term Term) any {
 	switch {
@@ -35,7 +46,7 @@ func DecodeScalar(term Term) any {
 		return nil
 	case term[0] == tagBool:
 		return term == EncodeBool(true)
-	case term[0] == tagText || term[0] == tagTimeText:
+	case isString(term):
 		return string(term[1:])
 	case term[0] != tagNumber:
 		return nil
