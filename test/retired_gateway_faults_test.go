@@ -104,6 +104,34 @@ func TestRetiredGatewayReadsNoReplacedCollection(t *testing.T) {
 	}
 }
 
+// A removed log node never learns of a retirement, and the gateway's cached placement still lists it.
+func TestRemovedLogNodesDoNotRenewTheLeaseOfARetiredGateway(t *testing.T) {
+	t.Parallel()
+	cluster := startRetirementCluster(t)
+	cluster.CreateCollection(client.Collection{Name: "other", Dimension: 1, ShardCount: 10, LogGroupCount: 10})
+	_, err := cluster.retired.Count(harness.NewContext(t), "other")
+	require.NoError(t, err)
+	cluster.PartitionNodes("gateway-1", "meta")
+	for _, removed := range cluster.SelectNodes("log") {
+		if slices.Contains(cluster.logNodes, removed.Name) {
+			continue
+		}
+		for _, other := range cluster.SelectNodes() {
+			if other.Name != removed.Name && other.Name != "gateway-1" {
+				cluster.PartitionNodes(removed.Name, other.Name)
+			}
+		}
+		drainWithoutLease(t, cluster.Cluster, removed.Name)
+		harness.WaitUntil(t, removed.Name+" is removed", func() bool { return cluster.catalog.GetState().Nodes[removed.Name] == nil })
+	}
+	cluster.retireGateway()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err = cluster.retired.Count(ctx, "test")
+	require.Error(t, err, "a gateway that no change fences still resolves names")
+}
+
 // The retirement of one gateway must not stop another that only lacks the meta nodes.
 func TestPartitionedGatewayServesBeyondTheRetirementOfAnother(t *testing.T) {
 	t.Parallel()

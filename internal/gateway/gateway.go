@@ -118,7 +118,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 			return searchStreams.WrapConnection(nodeName, connection), err
 		},
 	}
-	cluster.Collections.ProcessLease = backend.NewProcessLease(runtime.Catalog, log.GetConnection)
+	cluster.Collections.ProcessLease = backend.NewProcessLease(runtime.Catalog, log)
 	reader := fanout.NewReader(cluster, goroutinepool.New(ctx), time.Now().Add(fanout.MaxStaleness))
 	api := service.New(cluster, reader, runtime.Metrics, int64(maxInFlightBytes))
 	api.EnableSlowCallLog(config.SlowCallThreshold)

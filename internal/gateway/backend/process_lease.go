@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 )
 
@@ -19,8 +19,8 @@ const (
 	processRetryInterval   = 100 * time.Millisecond
 )
 
-// ProcessLease ends the reads of a retired gateway, which state no process ID. When the lease began, the meta nodes or a quorum of log
-// nodes knew of no retirement. The coordinator deletes a record metastore.ProcessLeaseDuration after the log nodes have learned of it.
+// ProcessLease ends the reads of a retired gateway, which state no process ID. When the lease began, the meta nodes or the leader of
+// a log group knew of no retirement. The coordinator deletes a record metastore.ProcessLeaseDuration after the log nodes have learned of it.
 //
 // Invariant: a gateway resolves a name from its cached catalog only while changes of the catalog fence it. Otherwise:
 //
@@ -29,14 +29,14 @@ const (
 //  3. A reads the replaced collection from those nodes, and misses the insert.
 type ProcessLease struct {
 	catalog *metastore.Catalog
-	connect func(nodeName string) (grpc.ClientConnInterface, error)
+	log     *logclient.Client
 	// start is nil before the first lease.
 	start atomic.Pointer[time.Time]
 }
 
 // NewProcessLease returns a lease that is invalid until RunRenewals has renewed it.
-func NewProcessLease(catalog *metastore.Catalog, connect func(nodeName string) (grpc.ClientConnInterface, error)) *ProcessLease {
-	return &ProcessLease{catalog: catalog, connect: connect}
+func NewProcessLease(catalog *metastore.Catalog, log *logclient.Client) *ProcessLease {
+	return &ProcessLease{catalog: catalog, log: log}
 }
 
 func (l *ProcessLease) isValid() bool {
@@ -57,22 +57,29 @@ func (l *ProcessLease) RunRenewals(ctx context.Context) {
 	}
 }
 
-// confirmWithLogNodes asks the nodes with replicas, all of which must confirm a retirement. It needs no more answers than a call does.
+// confirmWithLogNodes needs one log node that leads a group, and so no more answers than a call does. The coordinator waits until every
+// node with replicas knows of a retirement. It does not wait for a node that has been removed, which may still run and admit this
+// gateway, but which cannot confirm a head. The cached placement does not tell the two apart.
 func (l *ProcessLease) confirmWithLogNodes(ctx context.Context) bool {
-	grantors, requiredCount := map[string]bool{}, metastore.AliasGrantorCount
-	for _, placement := range l.catalog.GetState().Placements {
-		for _, group := range placement.Groups {
-			requiredCount = min(requiredCount, len(group.Nodes)/2+1)
-			for _, name := range slices.Concat(group.Nodes, group.Move.ListSources()) {
-				grantors[name] = true
+	requests := map[string]*logpb.ReadHeadsRequest{}
+	for _, schema := range l.catalog.GetState().CollectionsByName {
+		// The first shards belong to one group each.
+		for shardIndex := range min(schema.LogGroupCount, schema.ShardCount) {
+			if name := l.log.GetLeader(schema, shardIndex); name != "" && requests[name] == nil {
+				requests[name] = &logpb.ReadHeadsRequest{CollectionId: schema.Id, Shards: []uint32{shardIndex}}
 			}
 		}
 	}
-	return pollNodes(ctx, slices.Collect(maps.Keys(grantors)), l.isAdmittedBy, func(accepted map[string]bool) bool { return len(accepted) >= requiredCount })
+	isConfirmedBy := func(ctx context.Context, nodeName string) bool {
+		isLeader := false
+		err := l.log.ReadNodeHeads(ctx, nodeName, requests[nodeName], func(response *logpb.ReadHeadsResponse) { isLeader = len(response.Shards) > 0 })
+		return err == nil && isLeader && l.isAdmittedBy(ctx, nodeName)
+	}
+	return pollNodes(ctx, slices.Collect(maps.Keys(requests)), isConfirmedBy, func(accepted map[string]bool) bool { return len(accepted) > 0 })
 }
 
 func (l *ProcessLease) isAdmittedBy(ctx context.Context, nodeName string) bool {
-	connection, err := l.connect(nodeName)
+	connection, err := l.log.GetConnection(nodeName)
 	if err != nil {
 		return false
 	}
