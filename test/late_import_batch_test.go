@@ -92,6 +92,15 @@ func TestLateRenewalOfAnImportRecordChangesNothing(t *testing.T) {
 	require.Equal(t, types, late.Records[0].AttributeTypes)
 }
 
+func TestListOfImportRecordsIsSmall(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	createSmallCollection(t, cluster.Client, "photos", 1)
+	record := &veclogv1.ImportRecord{ProducerId: make([]byte, 16), AttributeTypes: map[string]string{strings.Repeat("x", 1<<10): "string"}}
+	_, err := cluster.Client.RecordImport(t.Context(), &veclogv1.RecordImportRequest{Collection: "photos", Record: record})
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
+}
+
 // repeatImportBeforeLateBatch returns the stored rows after a batch of a killed import has followed its repetition.
 func repeatImportBeforeLateBatch(t *testing.T, removesCache, killsMetaNodes bool) []client.Row {
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
@@ -120,8 +129,8 @@ func repeatImportBeforeLateBatch(t *testing.T, removesCache, killsMetaNodes bool
 
 	running, _ := startHeldImport()
 	removeCache()
-	// Without the flag, the running import's lock on the checkpoint would refuse this one.
-	concurrent := buildCommand(cluster.GetGRPCAddresses()[0])
+	// With the running import's cache directory, that import's lock on its checkpoint would refuse this one.
+	concurrent := buildImportCommand(t, t.TempDir(), collection.Name, path, cluster.GetGRPCAddresses()[0])
 	concurrent.Args = append(concurrent.Args, "--skip-rows", "0")
 	require.NoError(t, concurrent.Run())
 	holder.holdCount.Store(0)
@@ -144,7 +153,12 @@ func repeatImportBeforeLateBatch(t *testing.T, removesCache, killsMetaNodes bool
 		require.NoError(t, err)
 		require.Empty(t, result.Rows)
 	}
-	require.NoError(t, buildCommand(cluster.GetGRPCAddresses()[0]).Run())
+	repeat := buildCommand(cluster.GetGRPCAddresses()[0])
+	if removesCache {
+		// The import history stops a repeat without its checkpoint.
+		repeat.Args = append(repeat.Args, "--skip-rows", "0")
+	}
+	require.NoError(t, repeat.Run())
 	releaseAttempt(t, firstBatch)
 	result, err := cluster.Client.Get(t.Context(), collection.Name, []string{"photo"}, client.WithStrongConsistency())
 	require.NoError(t, err)

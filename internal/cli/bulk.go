@@ -29,7 +29,8 @@ func newImportCommand() *cobra.Command {
 			"An input is a file, a directory or a glob, local or below an s3:// URL, or - for standard input.\n\n" +
 			"Every column other than the key, the vector and the version becomes an attribute. If a key repeats, its highest version or else its last row wins.\n" +
 			"The import stops at the first invalid row, after writing every row before it.\n" +
-			"A repeated import skips the rows that an earlier import of the same input wrote, so later deletes and updates stay in effect.",
+			"A repeated import skips the rows that an earlier import of the same input wrote, so later deletes and updates stay in effect.\n" +
+			"If it cannot prove which those are, it stops before writing and names the flags that decide.",
 		Example: "  veclog import photos photos.parquet --key-column id --vector-column embedding\n  veclog import photos embeddings.npy --keys-file keys.txt\n  veclog import photos 's3://backfill/2026/**/*.parquet'",
 	}
 	var options bulk.ImportOptions
@@ -44,21 +45,31 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.KeyPrefix, "key-prefix", "", "`text` that precedes every key")
 	flags.BoolVar(&options.ReplacesRows, "replace", false, "let a file without keys replace the stored rows whose keys equal its row indexes")
 	flags.StringVar(&options.Format, "format", "", "`extension` that replaces that of every input, such as parquet or jsonl.gz (default for standard input: jsonl)")
-	skipRowCount := flags.Int64("skip-rows", 0, "skip this `number` of rows at the start of the input and write all others; 0 writes every row again (default: skip the rows that earlier imports of the input wrote)")
+	skipRowCount := flags.Int64("skip-rows", 0, "count this `number` of rows at the start of the input as written, and write all others; 0 writes every row again (default: skip the rows that earlier imports of the input wrote)")
 	flags.StringVar(&options.UnacknowledgedRows, "unacknowledged-rows", "", "`action` for rows that an interrupted import may have written, and that differ from the stored rows: skip or write (default: stop and name them)")
-	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+	flags.StringVar(&options.AmbiguousRows, "ambiguous-rows", "", "`action` for rows that earlier imports have sent in another order, form or collection: skip or write (default: stop and name the first)")
+	// continued is the collection of an import that the command continues by itself.
+	var continued *client.Collection
+	bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
 		if *skipRowCount < 0 {
 			return fmt.Errorf("--skip-rows is %d, expected at least 0", *skipRowCount)
 		} else if flags.Changed("skip-rows") {
 			options.SkipRowCount = skipRowCount
 		}
-		if !slices.Contains([]string{"", bulk.SkipUnacknowledgedRows, bulk.WriteUnacknowledgedRows}, options.UnacknowledgedRows) {
-			return fmt.Errorf("--unacknowledged-rows is %q, expected skip or write", options.UnacknowledgedRows)
+		for flag, action := range map[string]string{"unacknowledged-rows": options.UnacknowledgedRows, "ambiguous-rows": options.AmbiguousRows} {
+			if !slices.Contains([]string{"", bulk.SkipRows, bulk.WriteRows}, action) {
+				return fmt.Errorf("--%s is %q, expected skip or write", flag, action)
+			}
 		}
 		collection, err := describeTransferTarget(ctx, c, arguments[0])
 		if err != nil {
 			return err
 		}
+		if continued != nil {
+			// The flags were meant for the imports before this command.
+			collection, options.SkipRowCount, options.UnacknowledgedRows = *continued, nil, ""
+		}
+		continued = &collection
 		options.HasNoKeyColumn = options.KeyColumn == "" && flags.Changed("key-column")
 		options.HasNoVersionColumn = options.VersionColumn == "" && flags.Changed("version-column")
 		display := newProgressDisplay()
@@ -71,6 +82,17 @@ func newImportCommand() *cobra.Command {
 		result, err := bulk.Import(ctx, c, collection, arguments[1:], options)
 		return display.showResult(output, "Imported", result.WrittenRowCount, result.SkippedRowCount, err)
 	})
+	runOnce := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		// Each run has a new client, and so a new producer. It fences the last one, and looks up its unacknowledged rows.
+		for {
+			if err := runOnce(command, arguments); !errors.Is(err, bulk.ErrOverloadAfterInterruption) {
+				return err
+			}
+			fmt.Fprintf(os.Stderr, "Continuing from the checkpoint, because %v.\n", bulk.ErrOverloadAfterInterruption)
+		}
+	}
+	return command
 }
 
 // describeTransferTarget keeps name, because an API key may cover an alias and not its target. The ID selects the target in each call.

@@ -30,6 +30,11 @@ func (unrecordedTarget) RecordImport(context.Context, *veclogv1.RecordImportRequ
 	return &veclogv1.RecordImportResponse{IsStored: true}, nil
 }
 
+// GetImportHistory answers as a cluster below feature version 6 does.
+func (unrecordedTarget) GetImportHistory(context.Context, *veclogv1.GetImportHistoryRequest) (*veclogv1.ImportHistory, error) {
+	return nil, &client.Error{Code: codes.Unimplemented}
+}
+
 // fakeInserter stores the first component of each row that intercept does not list in an error.
 type fakeInserter struct {
 	unrecordedTarget

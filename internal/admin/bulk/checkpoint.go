@@ -1,13 +1,16 @@
 package bulk
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
-	"io"
+	"errors"
+	"fmt"
 	"math/rand/v2"
-	"slices"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -15,126 +18,87 @@ import (
 )
 
 const (
-	keyHashSize = 8
+	checkpointSuffix = ".run.jsonl"
+	keyHashSize      = 8
 	// checkpointEntrySize is the size of a key hash and a row checksum in checkpointRecord.Rows.
 	checkpointEntrySize = keyHashSize + 8
 )
 
-// checkpointRecord is one line of a checkpoint: the start of an import, a batch before its insert, or that batch's outcome.
+// runHeader describes one run of the command.
+type runHeader struct {
+	CollectionID string `json:"collection_id"`
+	// StartTime orders runs. It follows that of each parent, even if the clock does not.
+	StartTime time.Time `json:"start_time"`
+	// Parents are the checkpoint files of the earlier runs that this one continues. See earlierRun.isProven.
+	Parents         []string `json:"parents,omitempty"`
+	UnprovenParents []string `json:"unproven_parents,omitempty"`
+	// IsInHistory is false if the cluster kept no import history.
+	IsInHistory        bool          `json:"is_in_history"`
+	Condition          string        `json:"condition,omitempty"`
+	Conversion         uint64        `json:"conversion,string"`
+	TombstoneRetention time.Duration `json:"tombstone_retention_ns,omitempty"`
+}
+
+// checkpointRecord is one line of a checkpoint: the start of its run, a batch before its insert, or that batch's outcome.
 type checkpointRecord struct {
+	Run     *runHeader          `json:"run,omitempty"`
 	Start   *client.CountResult `json:"start,omitempty"`
 	BatchID uint64              `json:"batch_id,omitempty,string"`
-	Rows    []byte              `json:"rows,omitempty"`
-	// WrittenKeys and UnwrittenKeys hold key hashes. An outcome with neither means that the batch has written every row.
+	// Rows has the entry of each inserted row. UnsentRows has those that share their outcome without being inserted.
+	Rows       []byte `json:"rows,omitempty"`
+	UnsentRows []byte `json:"unsent_rows,omitempty"`
+	// These hold key hashes. An outcome with none of them means that the batch has written every row.
 	WrittenKeys   []byte `json:"written_keys,omitempty"`
+	DeclinedKeys  []byte `json:"declined_keys,omitempty"`
 	UnwrittenKeys []byte `json:"unwritten_keys,omitempty"`
 }
 
-// sentRow is the last row that a checkpoint has for a key.
-type sentRow struct {
-	keyHash, checksum uint64
-	// batchIndex counts the batches in the order of their records.
-	batchIndex uint32
-	outcome    rowOutcome
-	// Resumption sets isInInput and skipRowCount. The key's rows among the first skipRowCount of the input are not written.
-	isInInput    bool
-	skipRowCount int64
+func appendEntry(entries []byte, key string, checksum uint64) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(entries, xxhash.Sum64String(key)), checksum)
 }
 
-// sentRows is sorted by keyHash.
-type sentRows []sentRow
+// checkpoint is the append-only file of the batches of one run. docs/formats/import-checkpoint.md describes it.
+// A nil checkpoint stores nothing.
+type checkpoint struct{ file *os.File }
 
-func (rows sentRows) findRow(key string) *sentRow {
-	index, isFound := slices.BinarySearchFunc(rows, xxhash.Sum64String(key), func(row sentRow, keyHash uint64) int { return cmp.Compare(row.keyHash, keyHash) })
-	if !isFound {
-		return nil
+func formatCheckpointName(runID uint64) string {
+	return fmt.Sprintf("%016x%s", runID, checkpointSuffix)
+}
+
+// createCheckpoint locks the new file until it is closed, by which other imports see that its run has not ended.
+func createCheckpoint(directory string, runID uint64) (*checkpoint, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
 	}
-	return &rows[index]
-}
-
-// sentBatch is a batch that a checkpoint has.
-type sentBatch struct {
-	id       uint64
-	baseline *baseline
-}
-
-// readSentRows returns the last row of each key that was or may have been written, and the batches by batchIndex.
-// It ignores invalid lines, which an interrupted append leaves, and the repeated batches of merged checkpoints.
-func (c *checkpoint) readSentRows(shardCount int) (sentRows, []sentBatch, error) {
-	info, err := c.file.Stat()
+	file, err := os.OpenFile(filepath.Join(directory, formatCheckpointName(runID)), os.O_WRONLY|os.O_APPEND|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	rows := make(sentRows, 0, info.Size()*3/4/checkpointEntrySize)
-	var batches []sentBatch
-	// rowsByBatchID has an empty value once the batch has written every row.
-	rowsByBatchID := map[uint64]sentRows{}
-	latestBaseline := newBaseline(client.CountResult{}, shardCount)
-	lines := bufio.NewScanner(io.NewSectionReader(c.file, 0, info.Size()))
-	lines.Buffer(nil, int(info.Size())+1)
-	for lines.Scan() {
-		var record checkpointRecord
-		if json.Unmarshal(lines.Bytes(), &record) != nil ||
-			len(record.Rows)%checkpointEntrySize+len(record.WrittenKeys)%keyHashSize+len(record.UnwrittenKeys)%keyHashSize != 0 {
-			continue
-		}
-		switch batchRows, isKnown := rowsByBatchID[record.BatchID]; {
-		case record.Start != nil:
-			latestBaseline = newBaseline(*record.Start, shardCount)
-		case len(record.Rows) > 0 && isKnown:
-		case len(record.Rows) > 0:
-			// rows has room for every entry of the file, so rowsByBatchID keeps sharing its array.
-			startIndex := len(rows)
-			for entry := range slices.Chunk(record.Rows, checkpointEntrySize) {
-				rows = append(rows, sentRow{
-					keyHash: binary.LittleEndian.Uint64(entry), checksum: binary.LittleEndian.Uint64(entry[keyHashSize:]),
-					batchIndex: uint32(len(batches)), outcome: rowUnknown,
-				})
-			}
-			rowsByBatchID[record.BatchID], batches = rows[startIndex:], append(batches, sentBatch{record.BatchID, latestBaseline})
-		case len(record.WrittenKeys)+len(record.UnwrittenKeys) > 0:
-			batchRows.setOutcome(record.WrittenKeys, rowWritten)
-			batchRows.setOutcome(record.UnwrittenKeys, rowUnwritten)
-		case isKnown:
-			for index, row := range batchRows {
-				batchRows[index].outcome = rowWritten
-				batches[row.batchIndex].baseline.addAcknowledgedRow(row.keyHash)
-			}
-			rowsByBatchID[record.BatchID] = nil
-		}
-	}
-	rows = slices.DeleteFunc(rows, func(row sentRow) bool { return row.outcome == rowUnwritten })
-	slices.SortFunc(rows, func(a, b sentRow) int {
-		return cmp.Or(cmp.Compare(a.keyHash, b.keyHash), cmp.Compare(b.batchIndex, a.batchIndex))
-	})
-	return slices.CompactFunc(rows, func(a, b sentRow) bool { return a.keyHash == b.keyHash }), batches, lines.Err()
+	_ = syscall.Flock(int(file.Fd()), syscall.LOCK_EX) // It fails only if the file system has no locks.
+	return &checkpoint{file}, nil
 }
 
-func (rows sentRows) setOutcome(keyHashes []byte, outcome rowOutcome) {
-	isListed := map[uint64]bool{}
-	for keyHash := range slices.Chunk(keyHashes, keyHashSize) {
-		isListed[binary.LittleEndian.Uint64(keyHash)] = true
+// isCheckpointLocked reports whether the run of the checkpoint at path is still running.
+func isCheckpointLocked(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
 	}
-	for index, row := range rows {
-		if isListed[row.keyHash] {
-			rows[index].outcome = outcome
-		}
-	}
+	defer file.Close()
+	return errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
 
-// recordBatch durably records the rows of checksumsByKey as sent, calls write, and records its outcome.
-// Concurrent calls must not share a key.
-func (c *checkpoint) recordBatch(checksumsByKey map[string]uint64, write func() (batchOutcome, error)) error {
+// recordBatch durably records the rows of b as sent, calls write, and records its outcome. Concurrent calls must not share a key.
+func (c *checkpoint) recordBatch(b *batch, write func() (batchOutcome, error)) error {
 	if c == nil {
 		_, err := write()
 		return err
 	}
-	record := checkpointRecord{BatchID: rand.Uint64()}
-	for key, checksum := range checksumsByKey {
-		record.Rows = binary.LittleEndian.AppendUint64(record.Rows, xxhash.Sum64String(key))
-		record.Rows = binary.LittleEndian.AppendUint64(record.Rows, checksum)
+	record := checkpointRecord{BatchID: rand.Uint64(), UnsentRows: b.replacedEntries}
+	for key, checksum := range b.checksumsByKey {
+		record.Rows = appendEntry(record.Rows, key, checksum)
 	}
-	if err := c.appendRecord(record); err != nil {
+	if err := appendLine(c.file, record); err != nil {
 		return err
 	}
 	if err := c.file.Sync(); err != nil {
@@ -142,35 +106,47 @@ func (c *checkpoint) recordBatch(checksumsByKey map[string]uint64, write func() 
 	}
 	outcome, err := write()
 	if err == nil && outcome == nil {
-		return c.appendRecord(checkpointRecord{BatchID: record.BatchID})
+		return appendLine(c.file, checkpointRecord{BatchID: record.BatchID})
 	}
-	recordErr := c.recordOutcome(record.BatchID, outcome)
-	return cmp.Or(err, recordErr)
+	return cmp.Or(err, recordOutcome(c.file, record.BatchID, outcome))
 }
 
-// recordOutcome records the keys of a batch whose outcome is known.
-func (c *checkpoint) recordOutcome(batchID uint64, outcome batchOutcome) error {
-	record := checkpointRecord{BatchID: batchID}
-	for key, keyOutcome := range outcome {
-		switch keyOutcome {
-		case rowWritten:
-			record.WrittenKeys = binary.LittleEndian.AppendUint64(record.WrittenKeys, xxhash.Sum64String(key))
-		case rowUnwritten:
-			record.UnwrittenKeys = binary.LittleEndian.AppendUint64(record.UnwrittenKeys, xxhash.Sum64String(key))
-		case rowUnknown:
-		}
-	}
-	if len(record.WrittenKeys)+len(record.UnwrittenKeys) == 0 {
+// recordSkippedRows durably records rows that the user has declared as written.
+func (c *checkpoint) recordSkippedRows(entries []byte) error {
+	if c == nil || len(entries) == 0 {
 		return nil
 	}
-	return c.appendRecord(record)
+	batchID := rand.Uint64()
+	if err := appendLine(c.file, checkpointRecord{BatchID: batchID, UnsentRows: entries}); err != nil {
+		return err
+	}
+	if err := appendLine(c.file, checkpointRecord{BatchID: batchID}); err != nil {
+		return err
+	}
+	return c.file.Sync()
 }
 
-// appendRecord starts with the line end, which separates the record from a truncated one.
-func (c *checkpoint) appendRecord(record checkpointRecord) error {
-	line, err := json.Marshal(record)
+// recordOutcome appends the keys of a batch whose outcome is known to the checkpoint that has the batch.
+func recordOutcome(file *os.File, batchID uint64, outcome batchOutcome) error {
+	keyHashes := map[rowOutcome][]byte{}
+	for key, keyOutcome := range outcome {
+		if keyOutcome != rowUnknown {
+			keyHashes[keyOutcome] = binary.LittleEndian.AppendUint64(keyHashes[keyOutcome], xxhash.Sum64String(key))
+		}
+	}
+	if len(keyHashes) == 0 {
+		return nil
+	}
+	return appendLine(file, checkpointRecord{
+		BatchID: batchID, WrittenKeys: keyHashes[rowWritten], DeclinedKeys: keyHashes[rowDeclined], UnwrittenKeys: keyHashes[rowUnwritten],
+	})
+}
+
+// appendLine starts with the line end, which separates the JSON of value from a truncated line.
+func appendLine(file *os.File, value any) error {
+	line, err := json.Marshal(value)
 	if err == nil {
-		_, err = c.file.Write(append([]byte("\n"), line...))
+		_, err = file.Write(append([]byte("\n"), line...))
 	}
 	return err
 }

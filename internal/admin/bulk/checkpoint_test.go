@@ -6,20 +6,46 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 )
 
+// fakeHistory is the import history of one collection.
+type fakeHistory struct {
+	runs []*veclogv1.ImportRun
+	// isUnsupported makes it that of a cluster below feature version 6.
+	isUnsupported bool
+}
+
+func (h *fakeHistory) GetImportHistory(context.Context, *veclogv1.GetImportHistoryRequest) (*veclogv1.ImportHistory, error) {
+	if h.isUnsupported {
+		return nil, &client.Error{Code: codes.Unimplemented}
+	}
+	return (&veclogv1.ImportHistory{Runs: h.runs}).CloneVT(), nil
+}
+
+func (h *fakeHistory) UpdateImportHistory(_ context.Context, request *veclogv1.UpdateImportHistoryRequest) error {
+	added := request.GetAddedRun().CloneVT()
+	for _, run := range h.runs {
+		run.Fingerprints = slices.DeleteFunc(run.Fingerprints, func(fingerprint uint64) bool { return slices.Contains(added.Fingerprints, fingerprint) })
+	}
+	h.runs = append(h.runs, added)
+	return nil
+}
+
 // repeatedImport imports one directory into one collection several times.
 type repeatedImport struct {
 	*fakeInserter
+	*fakeHistory
 	t          *testing.T
 	directory  string
 	collection client.Collection
@@ -31,6 +57,7 @@ type repeatedImport struct {
 
 func newRepeatedImport(t *testing.T) *repeatedImport {
 	r := &repeatedImport{fakeInserter: &fakeInserter{intercept: acceptAllRows, components: map[string]float32{}}, t: t, directory: t.TempDir(), collection: testCollection}
+	r.fakeHistory = &fakeHistory{}
 	r.options = ImportOptions{CheckpointDirectory: t.TempDir(), ReportNotice: func(text string) { r.notices += text + "\n" }, ReportProgress: func(Progress) {}}
 	return r
 }
@@ -99,8 +126,7 @@ func TestRepeatedImportKeepsLaterDeletesAndUpdates(t *testing.T) {
 		"changed row":            {[]string{a + formatLine("c", 7) + b}, []string{a + c + b}},
 		"changed attribute":      {[]string{a + b + `{"key": "c", "vector": [3], "year": 1}`}, []string{a + b + `{"key": "c", "vector": [3], "year": 2}`}},
 		"repeated key":           {[]string{formatLine("a", 7) + b, a}, []string{formatLine("a", 7) + b, a + c}},
-		"changed replaced row":   {[]string{formatLine("a", 7) + b, a}, []string{formatLine("a", 8) + b, a + c}},
-		"removed last row":       {[]string{a + b + c, formatLine("c", 7)}, []string{a + b + c, ""}},
+		"value that returns":     {[]string{a + b + c, formatLine("c", 7)}, []string{a + b + c, formatLine("c", 7) + c}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRepeatedImport(t)
@@ -129,7 +155,7 @@ func TestRowsAreWrittenAgainOnRequestOrToAnotherCollection(t *testing.T) {
 	r := newRepeatedImport(t)
 	r.writePart(0, formatLine("a", 1))
 	require.NoError(t, r.runImport())
-	r.collection.ID = "recreated"
+	r.collection.ID, r.runs = "recreated", nil
 	require.NoError(t, r.runImport())
 	require.Equal(t, ImportResult{WrittenRowCount: 1}, r.result)
 	r.options.SkipRowCount = new(int64)
@@ -145,11 +171,11 @@ func TestInterruptedRewriteContinuesAsARewrite(t *testing.T) {
 	r.writePart(0, formatLine("a", 1), "invalid")
 	r.options.SkipRowCount = new(int64)
 	require.ErrorContains(t, r.runImport(), "repeat the command without --skip-rows")
-	r.writePart(0, formatLine("a", 1), formatLine("b", 2))
+	r.writePart(0, formatLine("a", 1), formatLine("c", 3), formatLine("b", 2))
 	r.options.SkipRowCount = nil
 	require.NoError(t, r.runImport())
-	require.Equal(t, ImportResult{WrittenRowCount: 1, SkippedRowCount: 1}, r.result)
-	require.Equal(t, map[string]float32{"a": 1, "b": 2}, r.components)
+	require.Equal(t, ImportResult{WrittenRowCount: 2, SkippedRowCount: 1}, r.result)
+	require.Equal(t, map[string]float32{"a": 1, "b": 2, "c": 3}, r.components)
 }
 
 func TestCheckpointFollowsTheFilesOfAShellPattern(t *testing.T) {
@@ -214,8 +240,8 @@ func TestUnacknowledgedRowsAreWrittenOnlyToShardsThatLackThem(t *testing.T) {
 
 func TestPartlyStoredUnacknowledgedBatchNeedsADecision(t *testing.T) {
 	for action, expected := range map[string]map[string]float32{
-		SkipUnacknowledgedRows:  {"b": 9, "c": 3},
-		WriteUnacknowledgedRows: {"a": 1, "b": 2, "c": 3},
+		SkipRows:  {"b": 9, "c": 3},
+		WriteRows: {"a": 1, "b": 2, "c": 3},
 	} {
 		r := newRepeatedImport(t)
 		r.collection.ShardCount = 1
@@ -243,6 +269,8 @@ func TestResumptionUndoesUnacknowledgedRowsOfAReplacedFile(t *testing.T) {
 	r.writePart(1, "invalid")
 	require.ErrorContains(t, r.runImport(), "invalid JSON")
 	r.writePart(1, formatLine("b", 2))
+	require.ErrorContains(t, r.runImport(), ambiguityError)
+	r.options.AmbiguousRows = WriteRows
 	require.NoError(t, r.runImport())
 	require.Equal(t, map[string]float32{"a": 1, "b": 2}, r.components)
 }
@@ -262,7 +290,7 @@ func TestCheckpointContinuesAfterATruncatedRecord(t *testing.T) {
 	r := newRepeatedImport(t)
 	r.writePart(0, formatLine("a", 1))
 	require.NoError(t, r.runImport())
-	paths, err := filepath.Glob(r.options.CheckpointDirectory + "/*")
+	paths, err := filepath.Glob(r.options.CheckpointDirectory + "/*" + checkpointSuffix)
 	require.NoError(t, err)
 	content, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
@@ -297,7 +325,6 @@ func TestImportOfSeveralInputsUsesTheCheckpointOfEach(t *testing.T) {
 	require.NoError(t, r.runImport(a, b))
 	require.Equal(t, map[string]float32{"b": 2}, r.components)
 	r.deleteRows("b")
-	// The last imports merge the earlier checkpoint of b again, through the name of c.
 	for _, inputs := range [][]string{{b}, {c}, {a, b, c}, {c, b, a}} {
 		require.NoError(t, r.runImport(inputs...))
 		require.Empty(t, r.components)
@@ -309,15 +336,19 @@ func TestConcurrentImportOfTheSameInputIsRefused(t *testing.T) {
 	r.writePart(0, formatLine("a", 1))
 	concurrent := &repeatedImport{
 		fakeInserter: &fakeInserter{intercept: acceptAllRows, components: map[string]float32{}},
-		t:            t, directory: r.directory, collection: r.collection, options: r.options,
+		fakeHistory:  r.fakeHistory, t: t, directory: r.directory, collection: r.collection, options: r.options,
 	}
-	var concurrentErr error
+	var concurrentErr, rewriteErr error
 	r.intercept = func([]client.Row) *client.Error {
 		concurrentErr = concurrent.runImport()
+		concurrent.options.SkipRowCount = new(int64)
+		rewriteErr = concurrent.runImport()
+		concurrent.options.SkipRowCount = nil
 		return nil
 	}
 	require.NoError(t, r.runImport())
 	require.ErrorContains(t, concurrentErr, "another import of this input is running")
+	require.ErrorContains(t, rewriteErr, "another import of this input is running")
 	require.NoError(t, concurrent.runImport())
 	require.Empty(t, concurrent.components)
 }
@@ -332,19 +363,20 @@ func TestResumptionDoesNotDrainAPipe(t *testing.T) {
 	_, err = writer.WriteString(formatLine("piped", 1))
 	pipePath := r.directory + "/pipe.jsonl"
 	require.NoError(t, errors.Join(err, writer.Close(), os.Symlink(fmt.Sprint("/dev/fd/", reader.Fd()), pipePath)))
-	require.NoError(t, r.runImport(path, pipePath))
+	require.ErrorContains(t, r.runImport(path, pipePath), "import the pipe by itself")
+	require.NoError(t, r.runImport(pipePath))
 	require.Contains(t, r.components, "piped")
 }
 
 func TestRepeatedImportIntoTheTargetOfAMirrorUndoesNoDelete(t *testing.T) {
 	r := newRepeatedImport(t)
-	r.collection.ID = "source"
+	r.collection.ID, r.isUnsupported = "source", true
 	r.writePart(0, formatLine("a", 1))
 	require.NoError(t, r.runImport())
 	r.deleteRows("a")
 	r.collection.ID, r.collection.WriteState.Epoch = "successor", 7
 	for range 2 {
-		require.ErrorContains(t, r.runImport(), "--skip-rows")
+		require.ErrorContains(t, r.runImport(), ambiguityError)
 	}
 	require.Empty(t, r.components)
 	require.NoError(t, r.runImport(r.writePart(1, formatLine("b", 2))), "another input is new to both collections")

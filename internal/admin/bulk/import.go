@@ -4,10 +4,10 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -45,6 +45,8 @@ type ImportTarget interface {
 	GetProducerID() [16]byte
 	CloseProducer(ctx context.Context, collection, collectionID string, producerID [16]byte) error
 	RecordImport(ctx context.Context, request *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error)
+	GetImportHistory(ctx context.Context, request *veclogv1.GetImportHistoryRequest) (*veclogv1.ImportHistory, error)
+	UpdateImportHistory(ctx context.Context, request *veclogv1.UpdateImportHistoryRequest) error
 	Count(ctx context.Context, collection string, options ...client.ReadOption) (client.CountResult, error)
 	Get(ctx context.Context, collection string, keys []string, options ...client.ReadOption) (client.GetResult, error)
 	Scan(ctx context.Context, collection string, query client.ScanQuery, options ...client.ReadOption) (client.ScanResult, error)
@@ -54,12 +56,14 @@ type ImportTarget interface {
 // ImportOptions configures Import. All callbacks are required.
 type ImportOptions struct {
 	rowfile.ReadOptions
-	// SkipRowCount rows at the start are not written, and all others are. If it is nil, the rows that earlier imports of
+	// SkipRowCount rows at the start count as written, and all others are written. If it is nil, the rows that earlier imports of
 	// the same inputs have written are skipped.
 	SkipRowCount *int64
-	// UnacknowledgedRows is SkipUnacknowledgedRows, WriteUnacknowledgedRows or empty. It decides the rows that an
+	// UnacknowledgedRows is SkipRows, WriteRows or empty. It decides the rows that an
 	// interrupted import may or may not have written. If it is empty, Import fails when it finds one.
 	UnacknowledgedRows string
+	// AmbiguousRows is the same for the keys whose rows Import cannot relate to those of earlier imports.
+	AmbiguousRows string
 	// CheckpointDirectory holds the record of written rows. If it is empty, none is kept.
 	CheckpointDirectory string
 	// CheckpointErr says why there is no CheckpointDirectory. Like an unwritable one, it fails an import without SkipRowCount.
@@ -74,6 +78,10 @@ type ImportOptions struct {
 	// ReportRetry receives the retryable error of an attempt. It is called concurrently.
 	ReportRetry func(error)
 }
+
+// ErrOverloadAfterInterruption is in the error of an import whose insert had lost a response, and was then refused as overloaded
+// until its timeout. Another import with a new producer, and without SkipRowCount, can continue.
+var ErrOverloadAfterInterruption = errors.New("an overload has outlasted an insert whose response was lost")
 
 // ImportResult counts the rows of an import.
 type ImportResult struct {
@@ -91,6 +99,8 @@ type batch struct {
 	// checksumsByKey has that row's checksum.
 	indexesByKey   map[string]int
 	checksumsByKey map[string]uint64
+	// replacedEntries holds the checkpoint entries of the other rows.
+	replacedEntries []byte
 	// rejectedRowCount is complete once done is closed.
 	rejectedRowCount int
 	size             int
@@ -106,8 +116,13 @@ type batch struct {
 func (b *batch) addRow(row rowfile.Row) {
 	index, isRepeated := b.indexesByKey[row.Key]
 	if isRepeated && row.Version != 0 && row.Version <= b.rows[index].Version {
-		b.rejectedRowCount++
+		if b.rejectedRowCount++; row.Checksum != b.checksumsByKey[row.Key] {
+			b.replacedEntries = appendEntry(b.replacedEntries, row.Key, row.Checksum)
+		}
 	} else {
+		if isRepeated {
+			b.replacedEntries = appendEntry(b.replacedEntries, row.Key, b.checksumsByKey[row.Key])
+		}
 		b.indexesByKey[row.Key], b.checksumsByKey[row.Key] = len(b.rows), row.Checksum
 	}
 	b.rows, b.size, b.lastRow = append(b.rows, row.Row), b.size+len(row.Key)+row.Size, row
@@ -143,9 +158,20 @@ type importer struct {
 	options    ImportOptions
 	// Writing begins after skipRowCount rows of the dataset.
 	skipRowCount int64
-	checkpoint   *checkpoint
-	resumption   resumption
-	hasSentBatch bool
+	// hasSkippedInvalidRow means that only an import with SkipRowCount can continue this one.
+	hasSkippedInvalidRow bool
+	fingerprints         rowfile.Fingerprints
+	header               runHeader
+	checkpoint           *checkpoint
+	// unregisteredRun is set until the run is added to the import history.
+	unregisteredRun *veclogv1.ImportRun
+	// localNames are the checkpoints that the local history had for the inputs at the start.
+	localNames []string
+	comparison comparison
+	// skippedEntries holds the checkpoint entries that recordRow has yet to store.
+	skippedEntries    []byte
+	hasSkippedEntries bool
+	hasSentBatch      bool
 	// inferredColumns are the partition columns that had no declared or stored type.
 	inferredColumns []string
 	// claimedTypes holds the type that this import gives each of them, from its first row with the column.
@@ -167,18 +193,13 @@ type importer struct {
 	result          ImportResult
 	lastWritten     rowfile.Row
 	// writeErr is the error of the first batch that failed. No batch is sent after it.
-	writeErr error
-	// abandonedWriteCount writes have ended with unknown rows that were then resent. No batch that was pending during
-	// the first drainedWriteCount of them still is.
-	abandonedWriteCount atomic.Int64
-	drainedWriteCount   int64
-	interruptionNotice  sync.Once
+	writeErr           error
+	interruptionNotice sync.Once
 }
 
 // Import inserts the rows of inputs, which rowfile.OpenDataset describes, except those that an earlier import has written.
 // It stops at the first invalid row, after writing every row before it. An error states which rows were written.
 // After the end of ctx it waits for the calls in progress, up to the timeout of target.
-// It closes the producer of target if it has resent rows with an unknown outcome.
 func Import(ctx context.Context, target ImportTarget, collection client.Collection, inputs []string, options ImportOptions) (ImportResult, error) {
 	vectorType, err := vectortype.Parse(string(collection.VectorType))
 	if err != nil {
@@ -229,14 +250,14 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 	return i.result, err
 }
 
-func (i *importer) writeAllRows(parentCtx context.Context) error {
-	ctx, cancel := context.WithCancel(parentCtx)
+func (i *importer) writeAllRows(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer func() { i.checkpoint.close() }()
+	defer i.closeCheckpoint()
 	if err := i.startCheckpoint(ctx); err != nil {
 		return err
 	}
-	start := i.resumption.start
+	start := i.comparison.start
 	i.readRowCount, i.result.SkippedRowCount = start.RowCount, start.RowCount
 	readErr := i.dataset.ReadRows(ctx, start, i.validateRow, func(row rowfile.Row) error { return i.addRow(ctx, row) })
 	if i.filling != nil {
@@ -245,23 +266,23 @@ func (i *importer) writeAllRows(parentCtx context.Context) error {
 	for len(i.pending) > 0 && i.writeErr == nil {
 		i.completeOldestBatch(ctx)
 	}
+	if i.hasSkippedEntries && i.readRowCount >= i.skipRowCount {
+		readErr = cmp.Or(readErr, i.prepareWrite(ctx))
+	}
 	cancel()
 	for _, abandoned := range i.pending {
 		<-abandoned.done
 	}
-	i.hasUnfencedWrites = i.writeErr != nil && i.hasSentBatch || i.abandonedWriteCount.Load() > 0
+	i.hasUnfencedWrites = i.writeErr != nil && i.hasSentBatch
 	switch {
+	case i.writeErr != nil && !i.hasSentBatch:
+		return fmt.Errorf("%w\n%s", i.writeErr, i.describeWrittenRows())
 	case i.writeErr != nil:
 		return fmt.Errorf("%w\n%s Later rows may have been written too.%s", i.writeErr, i.describeWrittenRows(), i.describeResumption())
 	case readErr != nil:
 		return fmt.Errorf("%w\n%s%s", readErr, i.describeWrittenRows(), i.describeResumption())
 	case i.readRowCount < i.skipRowCount:
 		return fmt.Errorf("--skip-rows is %d, but the input has only %d rows", i.skipRowCount, i.readRowCount)
-	case i.abandonedWriteCount.Load() > 0:
-		if err := i.closeProducer(parentCtx, i.target.GetProducerID()); err != nil {
-			return fmt.Errorf("all rows are written, but an earlier attempt may still write some again: %w", err)
-		}
-		i.hasUnfencedWrites = false
 	}
 	return nil
 }
@@ -277,7 +298,7 @@ func (i *importer) describeResumption() string {
 	switch {
 	case i.result.WrittenRowCount == 0:
 		return ""
-	case i.checkpoint == nil || i.skipRowCount > 0:
+	case !i.canContinueFromCheckpoint():
 		return fmt.Sprintf(" To continue, repeat the command with --skip-rows %d.", i.skipRowCount+i.result.WrittenRowCount)
 	case i.options.SkipRowCount != nil:
 		return " To continue, repeat the command without --skip-rows."
@@ -286,22 +307,30 @@ func (i *importer) describeResumption() string {
 	}
 }
 
-// isSkipped reports whether the input's row at rowIndex needs no write.
+func (i *importer) canContinueFromCheckpoint() bool {
+	return i.checkpoint != nil && !i.hasSkippedInvalidRow && !i.dataset.HasPipe()
+}
+
+// isSkipped reports whether the input's row at rowIndex gets no write.
 func (i *importer) isSkipped(key string, rowIndex int64) bool {
-	return rowIndex < i.skipRowCount || i.resumption.isWritten(key, rowIndex)
+	return i.getAction(key, rowIndex) != writeRow
 }
 
 func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 	rowIndex := i.readRowCount
-	if i.readRowCount++; rowIndex < i.skipRowCount {
-		return ctx.Err()
-	}
-	if row.ValidationErr == nil && i.resumption.isWritten(row.Key, rowIndex) {
+	i.readRowCount++
+	switch i.getAction(row.Key, rowIndex) {
+	case stopAtRow:
+		return cmp.Or(i.comparison.readErr, errors.New("the input changed during the import"))
+	case skipRow:
 		i.result.SkippedRowCount++
 		return ctx.Err()
-	}
-	if err := i.resumption.checkCompared(row.Key, rowIndex); err != nil {
-		return err
+	case recordRow:
+		if rowIndex >= i.skipRowCount {
+			i.result.SkippedRowCount++
+		}
+		return cmp.Or(i.recordSkippedRow(row), ctx.Err())
+	case writeRow:
 	}
 	if row.HasIndexKey && !i.hasIndexKeys {
 		i.hasIndexKeys = true
@@ -316,11 +345,8 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 		}
 		i.options.ReportNotice(fmt.Sprintf("The input has no keys, so each row's index is its key, starting with %q.", row.Key))
 	}
-	if err := shard.ValidateKey(row.Key); err != nil {
-		return fmt.Errorf("%s: key: %w", row.Location, err)
-	}
-	if row.ValidationErr != nil {
-		return fmt.Errorf("%s: %w (key %.64q)", row.Location, row.ValidationErr, row.Key)
+	if err := checkRow(row); err != nil {
+		return err
 	}
 	if err := i.claimColumnTypes(ctx, row.Row); err != nil {
 		return fmt.Errorf("%s: %w", row.Location, err)
@@ -336,6 +362,17 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 	b := i.filling
 	if b.addRow(row); b.size >= maxBatchSize || len(b.rows) == client.MaxRowCount {
 		return i.sendBatch(ctx)
+	}
+	return nil
+}
+
+// checkRow returns the error of an invalid row.
+func checkRow(row rowfile.Row) error {
+	if err := shard.ValidateKey(row.Key); err != nil {
+		return fmt.Errorf("%s: key: %w", row.Location, err)
+	}
+	if row.ValidationErr != nil {
+		return fmt.Errorf("%s: %w (key %.64q)", row.Location, row.ValidationErr, row.Key)
 	}
 	return nil
 }
@@ -365,25 +402,49 @@ func (i *importer) validateRow(row client.Row) (size int, checksum uint64, err e
 	return 4*len(row.Vector) + len(encoded), digest.Sum64(), nil
 }
 
+// recordSkippedRow leaves out an invalid row, which has no checksum.
+func (i *importer) recordSkippedRow(row rowfile.Row) error {
+	if checkRow(row) != nil {
+		i.hasSkippedInvalidRow = true
+		return nil
+	}
+	if i.skippedEntries, i.hasSkippedEntries = appendEntry(i.skippedEntries, row.Key, row.Checksum), true; len(i.skippedEntries) < maxBatchSize {
+		return nil
+	}
+	return i.storeSkippedEntries()
+}
+
+func (i *importer) storeSkippedEntries() error {
+	entries := i.skippedEntries
+	i.skippedEntries = nil
+	return i.checkpoint.recordSkippedRows(entries)
+}
+
+// prepareWrite stores the skipped rows before it registers the run. A repeat would otherwise write those that a kill left unrecorded.
+func (i *importer) prepareWrite(ctx context.Context) error {
+	if err := i.storeSkippedEntries(); err != nil {
+		return err
+	}
+	return i.registerRun(ctx)
+}
+
 // sendBatch fails, and discards the batch, if an earlier one has failed or ctx has ended.
 func (i *importer) sendBatch(ctx context.Context) error {
 	b := i.filling
 	i.filling = nil
-	// A batch fences an abandoned write in its shards only if no write with a lower sequence is pending.
-	for i.writeErr == nil && len(i.pending) > 0 &&
-		(i.isWindowFull() || i.hasPendingKey(b.rows) || i.abandonedWriteCount.Load() > i.drainedWriteCount) {
+	for i.writeErr == nil && len(i.pending) > 0 && (i.isWindowFull() || i.hasPendingKey(b.rows)) {
 		i.completeOldestBatch(ctx)
-	}
-	if len(i.pending) == 0 {
-		i.drainedWriteCount = i.abandonedWriteCount.Load()
 	}
 	if err := cmp.Or(i.writeErr, ctx.Err()); err != nil {
 		return err
 	}
+	if i.writeErr = i.prepareWrite(ctx); i.writeErr != nil {
+		return i.writeErr
+	}
 	i.hasSentBatch, i.pending = true, append(i.pending, b)
 	go func() {
 		startTime := time.Now()
-		b.err = i.checkpoint.recordBatch(b.checksumsByKey, func() (batchOutcome, error) { return i.insertRows(ctx, b) })
+		b.err = i.checkpoint.recordBatch(b, func() (batchOutcome, error) { return i.insertRows(ctx, b) })
 		b.duration = time.Since(startTime)
 		close(b.done)
 	}()

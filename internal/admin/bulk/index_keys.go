@@ -112,23 +112,35 @@ func (c indexKeyChecker) compareRows(ctx context.Context) error {
 	return lookups.Wait()
 }
 
-// compareSkippedRows fails if an insert of absent keys has skipped one of rows because of a different stored row.
-func (c indexKeyChecker) compareSkippedRows(ctx context.Context, rows []client.Row, result client.WriteResult) error {
-	c.position = result.Position
-	for chunk := range slices.Chunk(rows, getLookupRowCount(c.collection)) {
+// compareDeclinedRows fails if an insert of absent keys has skipped one of rows because of a different stored row.
+// It gives the declined rows of outcome the outcome rowWritten, or rowUnknown after a failure.
+func (c indexKeyChecker) compareDeclinedRows(ctx context.Context, rows []client.Row, outcome batchOutcome) (err error) {
+	// The insert can have had several calls, so no position covers it.
+	c.position = ""
+	declinedRows := slices.DeleteFunc(slices.Clone(rows), func(row client.Row) bool { return outcome[row.Key] != rowDeclined })
+	for chunk := range slices.Chunk(declinedRows, getLookupRowCount(c.collection)) {
 		rowsByKey := map[string]client.Row{}
 		for _, row := range chunk {
 			rowsByKey[row.Key] = row
 		}
-		if err := c.compareBatch(ctx, rowsByKey); err != nil {
-			return err
+		if err == nil {
+			err = c.compareBatch(ctx, rowsByKey)
+		}
+		for key := range rowsByKey {
+			if outcome[key] = rowWritten; err != nil {
+				outcome[key] = rowUnknown
+			}
 		}
 	}
-	return nil
+	return err
 }
 
 func (c indexKeyChecker) compareBatch(ctx context.Context, rowsByKey map[string]client.Row) error {
-	stored, err := c.target.Get(ctx, c.collection.Name, slices.Sorted(maps.Keys(rowsByKey)), client.WithPositions(c.position), client.WithExpectedID(c.collection.ID))
+	consistency := client.WithPositions(c.position)
+	if c.position == "" {
+		consistency = client.WithStrongConsistency()
+	}
+	stored, err := c.target.Get(ctx, c.collection.Name, slices.Sorted(maps.Keys(rowsByKey)), consistency, client.WithExpectedID(c.collection.ID))
 	for _, row := range stored.Rows {
 		if !areRowsEqual(row, rowsByKey[row.Key], c.schema, c.vectorType) {
 			return fmt.Errorf("the file has no keys, and collection %q already has another row under the row index %q; "+

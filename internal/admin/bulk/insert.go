@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type rowOutcome uint8
 const (
 	rowUnwritten rowOutcome = iota
 	rowUnknown
+	// rowDeclined means that the cluster has committed the row's write, and that its version or the condition may have skipped it.
+	rowDeclined
 	rowWritten
 )
 
@@ -39,7 +42,7 @@ func (o batchOutcome) addFailure(rows []client.Row, err error, isConditional boo
 	}
 	unlistedOutcome := rowWritten
 	if isConditional {
-		unlistedOutcome = rowUnknown
+		unlistedOutcome = rowDeclined
 	}
 	outcomes := slices.Repeat([]rowOutcome{unlistedOutcome}, len(rows))
 	for _, rowIndex := range failure.RefusedRows {
@@ -53,8 +56,8 @@ func (o batchOutcome) addFailure(rows []client.Row, err error, isConditional boo
 	}
 }
 
-// insertRows continues through an overload of any length by resending refused rows as a new write. It resends rows with
-// an unknown outcome only after an overload has outlasted their call. sendBatch and writeAllRows fence that call's attempts.
+// insertRows continues through an overload of any length by resending the refused rows as a new write. It never resends a row
+// that may have been written, because the log would not recognize it.
 // The end of ctx stops the resends, but not the call in progress, whose outcome the next import needs.
 func (i *importer) insertRows(ctx context.Context, b *batch) (batchOutcome, error) {
 	rows := b.listFinalRows()
@@ -68,43 +71,40 @@ func (i *importer) insertRows(ctx context.Context, b *batch) (batchOutcome, erro
 	var result client.WriteResult
 	var isAbandoned bool
 	policy := newRetryPolicy(func(failure *client.Error) bool {
-		return isAbandoned || errors.Is(failure, client.ErrOverloaded) && len(failure.UnknownRows) == 0
+		return errors.Is(failure, client.ErrOverloaded) && len(failure.UnknownRows) == 0 && len(failure.RefusedRows) > 0
 	})
 	policy.ReportFailure = func(err error, _ int) {
-		// An error lists no skipped keys, so a conditional write is resent whole.
-		if failure, _ := errors.AsType[*client.Error](err); !maySkipRows {
-			var remainingRows []client.Row
-			for _, rowIndex := range slices.Sorted(slices.Values(slices.Concat(failure.RefusedRows, failure.UnknownRows))) {
-				remainingRows = append(remainingRows, rows[rowIndex])
-			}
-			rows = remainingRows
+		failure, _ := errors.AsType[*client.Error](err)
+		refusedRows := make([]client.Row, len(failure.RefusedRows))
+		for index, rowIndex := range failure.RefusedRows {
+			refusedRows[index] = rows[rowIndex]
 		}
+		rows = refusedRows
 	}
 	err := policy.Run(ctx, func(ctx context.Context) (err error) {
-		if result, isAbandoned, err = i.insertUntilRefused(context.WithoutCancel(ctx), rows, options); isAbandoned {
-			i.abandonedWriteCount.Add(1)
-		}
-		if err != nil {
+		if result, isAbandoned, err = i.insertUntilRefused(context.WithoutCancel(ctx), rows, options); err != nil {
 			outcome.addFailure(rows, err, maySkipRows)
 		}
 		return err
 	})
-	switch {
-	case err != nil:
-		// No call was made if ctx had already ended.
-		outcome.addRows(allRows, rowUnwritten)
-	case len(result.SkippedKeys) == 0:
+	if err == nil && len(result.SkippedKeys) == 0 && (!maySkipRows || len(rows) == len(allRows)) {
 		return nil, nil
-	case i.keyChecker == nil:
-		// Unlike nil, this outcome does not claim a position for each row.
-		outcome.addRows(allRows, rowWritten)
-		b.rejectedRowCount += len(result.SkippedKeys)
-	default:
-		if err = i.keyChecker.compareSkippedRows(ctx, rows, result); err == nil {
-			outcome.addRows(allRows, rowWritten)
-		} else {
-			outcome.addRows(allRows, rowUnknown)
+	}
+	// No call was made if ctx had already ended.
+	outcome.addRows(allRows, rowUnwritten)
+	if err == nil {
+		outcome.addRows(rows, rowWritten)
+		for _, key := range result.SkippedKeys {
+			outcome[key] = rowDeclined
 		}
+	}
+	if i.keyChecker == nil {
+		b.rejectedRowCount += len(result.SkippedKeys)
+	} else if checkErr := i.keyChecker.compareDeclinedRows(ctx, allRows, outcome); err == nil {
+		err = checkErr
+	}
+	if isAbandoned && i.canContinueFromCheckpoint() {
+		err = fmt.Errorf("%w: %w", ErrOverloadAfterInterruption, err)
 	}
 	return outcome, err
 }

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,7 +26,7 @@ type overloadedGateway struct {
 	veclogv1.UnimplementedVeclogServer
 	lastSequence, writeCount atomic.Uint64
 	// losesResponse gives the next attempt an unknown outcome.
-	losesResponse, isProducerClosed atomic.Bool
+	losesResponse atomic.Bool
 }
 
 const refusedWriteCount = 3
@@ -58,8 +57,11 @@ func (*overloadedGateway) RecordImport(context.Context, *veclogv1.RecordImportRe
 	return &veclogv1.RecordImportResponse{IsStored: true}, nil
 }
 
-func (g *overloadedGateway) CloseProducer(context.Context, *veclogv1.CloseProducerRequest) (*veclogv1.CloseProducerResponse, error) {
-	g.isProducerClosed.Store(true)
+func (*overloadedGateway) Count(context.Context, *veclogv1.CountRequest) (*veclogv1.CountResponse, error) {
+	return &veclogv1.CountResponse{}, nil
+}
+
+func (*overloadedGateway) CloseProducer(context.Context, *veclogv1.CloseProducerRequest) (*veclogv1.CloseProducerResponse, error) {
 	return &veclogv1.CloseProducerResponse{}, nil
 }
 
@@ -67,7 +69,7 @@ func TestImportOutlastsAnOverloadOnASlowLink(t *testing.T) {
 	requireImportDuringOverload(t, false, 0)
 }
 
-func TestImportOutlastsAnOverloadAfterADisconnection(t *testing.T) {
+func TestRowWithALostResponseIsNotResentAsANewWrite(t *testing.T) {
 	t.Parallel()
 	requireImportDuringOverload(t, true, 5*time.Second)
 }
@@ -88,29 +90,16 @@ func requireImportDuringOverload(t *testing.T, losesResponse bool, timeout time.
 	path, collection := t.TempDir()+"/rows.jsonl", testCollection
 	collection.ID = "0000000000000001"
 	writeFile(t, path, formatLine("a", 1))
-	result, err := Import(t.Context(), target, collection, []string{path}, ImportOptions{ReportProgress: func(Progress) {}, ReportRetry: func(error) {}})
+	options := ImportOptions{CheckpointDirectory: t.TempDir(), ReportProgress: func(Progress) {}, ReportRetry: func(error) {}}
+	result, err := Import(t.Context(), target, collection, []string{path}, options)
+	if losesResponse {
+		require.ErrorIs(t, err, ErrOverloadAfterInterruption)
+		require.EqualValues(t, 1, gateway.writeCount.Load())
+		return
+	}
 	require.NoError(t, err)
 	require.EqualValues(t, 1, result.WrittenRowCount)
 	require.EqualValues(t, refusedWriteCount+1, gateway.writeCount.Load())
-	require.Equal(t, losesResponse, gateway.isProducerClosed.Load())
-}
-
-func TestBatchAfterAnAbandonedWriteWaitsForPendingBatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		inserter, pending := &fakeInserter{intercept: acceptAllRows, components: map[string]float32{}}, &batch{done: make(chan struct{})}
-		i := importer{
-			target: inserter, options: ImportOptions{ReportProgress: func(Progress) {}}, pending: []*batch{pending},
-			filling: &batch{rows: []client.Row{{Key: "a", Vector: []float32{1}}}, done: make(chan struct{})},
-		}
-		i.abandonedWriteCount.Add(1)
-		go func() { _ = i.sendBatch(t.Context()) }()
-		synctest.Wait()
-		earlyWriteCount := inserter.writeCount
-		close(pending.done)
-		synctest.Wait()
-		require.Zero(t, earlyWriteCount)
-		require.Equal(t, 1, inserter.writeCount)
-	})
 }
 
 // countPendingBatches imports full batches over a link that they share, and returns the most that were in flight at once.

@@ -57,3 +57,15 @@ func (t retryingTarget) RecordImport(ctx context.Context, request *veclogv1.Reco
 	})
 	return response, err
 }
+
+func (t retryingTarget) GetImportHistory(ctx context.Context, request *veclogv1.GetImportHistoryRequest) (history *veclogv1.ImportHistory, err error) {
+	err = t.retryDuringOverload(ctx, func(ctx context.Context) (err error) {
+		history, err = t.ImportTarget.GetImportHistory(ctx, request)
+		return err
+	})
+	return history, err
+}
+
+func (t retryingTarget) UpdateImportHistory(ctx context.Context, request *veclogv1.UpdateImportHistoryRequest) error {
+	return t.retryDuringOverload(ctx, func(ctx context.Context) error { return t.ImportTarget.UpdateImportHistory(ctx, request) })
+}

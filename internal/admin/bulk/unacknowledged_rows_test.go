@@ -41,7 +41,7 @@ func (r *repeatedImport) runKilledImport(isCommitted func(shardIndex uint32) boo
 }
 
 func TestTakedownOfAWholeUnacknowledgedBatchNeedsADecision(t *testing.T) {
-	for action, expected := range map[string]map[string]float32{SkipUnacknowledgedRows: {}, WriteUnacknowledgedRows: {"a": 1}} {
+	for action, expected := range map[string]map[string]float32{SkipRows: {}, WriteRows: {"a": 1}} {
 		r := newRepeatedImport(t)
 		r.writePart(0, formatLine("a", 1))
 		r.runKilledImport(func(uint32) bool { return true })
@@ -146,7 +146,7 @@ func TestRowWithAnUnknownOutcomeStaysUnknownAfterARefusal(t *testing.T) {
 	rows, outcome := []client.Row{{Key: "a"}, {Key: "b"}, {Key: "c"}}, batchOutcome{}
 	outcome.addFailure(rows, &client.Error{UnknownRows: []int{0}, RefusedRows: []int{1}}, true)
 	outcome.addFailure(rows, &client.Error{RefusedRows: []int{0, 1, 2}}, true)
-	require.Equal(t, batchOutcome{"a": rowUnknown, "b": rowUnwritten, "c": rowUnknown}, outcome)
+	require.Equal(t, batchOutcome{"a": rowUnknown, "b": rowUnwritten, "c": rowDeclined}, outcome)
 }
 
 // interruptedImport ends the import's context during its first insert, which takes a second unless its own context ends.

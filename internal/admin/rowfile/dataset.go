@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -19,8 +20,8 @@ type Dataset struct {
 	Name string
 	// MetadataFiles are the files and hidden directories among the inputs that are skipped.
 	MetadataFiles []string
-	// InputIDs identify the absolute path of each input and the key prefix, whatever the content and the other options.
-	InputIDs []string
+	// Inputs omits the pipes.
+	Inputs   []Input
 	files    []dataFile
 	keysFile dataFile
 	options  ReadOptions
@@ -28,6 +29,13 @@ type Dataset struct {
 	checkedDirectories map[string]bool
 	// committedNamesByLog is nil for the log of a Spark stream that is absent or may not be read.
 	committedNamesByLog map[string]map[string]bool
+}
+
+// Input identifies the absolute path of an input and the key prefix, whatever the content and the other options.
+type Input struct {
+	// ID is the part of a checkpoint's name with which release 7578b9bf identified the input.
+	ID          string
+	Fingerprint uint64
 }
 
 // Position is the start of a file in a Dataset. Its zero value is the start of the first.
@@ -98,8 +106,11 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 	if err != nil {
 		return err
 	}
-	inputHash := sha256.Sum256(fmt.Appendf(nil, "%q %q", files.formatPath(absolutePath), d.options.KeyPrefix))
-	d.InputIDs = append(d.InputIDs, fmt.Sprintf("%x", inputHash[:16]))
+	if !(dataFile{fileEntry: entries[0]}).isPipe() {
+		identity := d.formatPathIdentity(files, absolutePath)
+		inputHash := sha256.Sum256(identity)
+		d.Inputs = append(d.Inputs, Input{fmt.Sprintf("%x", inputHash[:16]), xxhash.Sum64(identity)})
+	}
 	partitions, err := newPartitionReader(files, directory, d.options)
 	if err != nil {
 		return err

@@ -1,0 +1,208 @@
+package bulk
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+// sentRow is an input row that an earlier run has, or may have, written.
+type sentRow struct {
+	keyHash, checksum uint64
+	// order is the row's index among the rows of all earlier runs.
+	order, batchIndex uint32
+	outcome           rowOutcome
+	// isUnsent is set for checkpointRecord.UnsentRows.
+	isUnsent bool
+	// isUnproven means that the row's run is not proven, or that another condition than the import's has declined the row.
+	isUnproven bool
+	// isLatest marks the last row of its key. The comparison sets isMatched once it has found the row in the input.
+	isLatest, isMatched bool
+}
+
+// sentBatch is a batch that a checkpoint has.
+type sentBatch struct {
+	id       uint64
+	run      *earlierRun
+	baseline *baseline
+	// The batch's rows have the orders from startOrder up to endOrder.
+	startOrder, endOrder int
+	isAcknowledged       bool
+}
+
+// sentRows holds the checkpoints of the earlier runs.
+type sentRows struct {
+	// rows is sorted by key hash and checksum. Among equal rows the proven ones come first, and then the earlier ones.
+	rows    []sentRow
+	batches []sentBatch
+}
+
+// readLines calls handleLine until that returns false.
+func readLines(path string, handleLine func([]byte) bool) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	lines := bufio.NewScanner(file)
+	lines.Buffer(nil, math.MaxInt)
+	for lines.Scan() {
+		if len(lines.Bytes()) > 0 && !handleLine(lines.Bytes()) {
+			break
+		}
+	}
+	return lines.Err()
+}
+
+// hasEarlierFormat reports whether release 7578b9bf wrote the checkpoint, which then has no header.
+func (r *earlierRun) hasEarlierFormat() bool { return !strings.HasSuffix(r.path, checkpointSuffix) }
+
+func (r *earlierRun) readHeader() error {
+	if r.hasEarlierFormat() {
+		r.CollectionID, _, _ = strings.Cut(filepath.Base(r.path), "-")
+		return nil
+	}
+	record := checkpointRecord{Run: &r.runHeader}
+	var decodeErr error
+	err := readLines(r.path, func(line []byte) bool {
+		decodeErr = json.Unmarshal(line, &record)
+		return false
+	})
+	if err == nil && (decodeErr != nil || r.StartTime.IsZero()) {
+		return fmt.Errorf("%s has no valid header", r.path)
+	}
+	return err
+}
+
+// readSentRows reads the checkpoints of runs, which are in order, for an import with condition.
+func readSentRows(runs []*earlierRun, shardCount int, condition string) (*sentRows, error) {
+	var totalSize int64
+	for _, run := range runs {
+		if info, err := os.Stat(run.path); err == nil {
+			totalSize += info.Size()
+		}
+	}
+	s, indexesByBatchID := &sentRows{rows: make([]sentRow, 0, totalSize*3/4/checkpointEntrySize)}, map[uint64]int{}
+	for _, run := range runs {
+		if err := s.addRun(run, shardCount, indexesByBatchID); err != nil {
+			return nil, err
+		}
+	}
+	for index := range s.rows {
+		row := &s.rows[index]
+		run := s.batches[row.batchIndex].run
+		row.isUnproven = !run.isProven || row.outcome == rowDeclined && (run.hasEarlierFormat() || run.Condition != "" && run.Condition != condition)
+	}
+	s.sortRows()
+	return s, nil
+}
+
+// addRun ignores invalid lines, which an interrupted append leaves, and the batches that indexesByBatchID already has.
+func (s *sentRows) addRun(run *earlierRun, shardCount int, indexesByBatchID map[uint64]int) error {
+	latestBaseline := newBaseline(client.CountResult{}, shardCount)
+	return readLines(run.path, func(line []byte) bool {
+		var record checkpointRecord
+		if json.Unmarshal(line, &record) != nil || len(record.Rows)%checkpointEntrySize+len(record.UnsentRows)%checkpointEntrySize+
+			len(record.WrittenKeys)%keyHashSize+len(record.DeclinedKeys)%keyHashSize+len(record.UnwrittenKeys)%keyHashSize != 0 {
+			return true
+		}
+		batchIndex, isKnown := indexesByBatchID[record.BatchID]
+		switch hasRows := len(record.Rows)+len(record.UnsentRows) > 0; {
+		case record.Start != nil:
+			latestBaseline = newBaseline(*record.Start, shardCount)
+		case hasRows && !isKnown:
+			startOrder := len(s.rows)
+			s.addEntries(record.UnsentRows, true)
+			s.addEntries(record.Rows, false)
+			indexesByBatchID[record.BatchID] = len(s.batches)
+			s.batches = append(s.batches, sentBatch{id: record.BatchID, run: run, baseline: latestBaseline, startOrder: startOrder, endOrder: len(s.rows)})
+		case !hasRows && isKnown:
+			s.addOutcome(&s.batches[batchIndex], record)
+		}
+		return true
+	})
+}
+
+func (s *sentRows) addEntries(entries []byte, isUnsent bool) {
+	for entry := range slices.Chunk(entries, checkpointEntrySize) {
+		s.rows = append(s.rows, sentRow{
+			keyHash: binary.LittleEndian.Uint64(entry), checksum: binary.LittleEndian.Uint64(entry[keyHashSize:]),
+			order: uint32(len(s.rows)), batchIndex: uint32(len(s.batches)), outcome: rowUnknown, isUnsent: isUnsent,
+		})
+	}
+}
+
+func (s *sentRows) addOutcome(batch *sentBatch, record checkpointRecord) {
+	if batch.run.hasEarlierFormat() {
+		// That format lists declined rows as written.
+		record.WrittenKeys, record.DeclinedKeys = nil, record.WrittenKeys
+	}
+	outcomes := map[uint64]rowOutcome{}
+	for outcome, keyHashes := range map[rowOutcome][]byte{rowWritten: record.WrittenKeys, rowDeclined: record.DeclinedKeys, rowUnwritten: record.UnwrittenKeys} {
+		for keyHash := range slices.Chunk(keyHashes, keyHashSize) {
+			outcomes[binary.LittleEndian.Uint64(keyHash)] = outcome
+		}
+	}
+	if batch.isAcknowledged {
+		return
+	}
+	batch.isAcknowledged = len(outcomes) == 0
+	for index := batch.startOrder; index < batch.endOrder; index++ {
+		row := &s.rows[index]
+		if outcome, isListed := outcomes[row.keyHash]; isListed {
+			row.outcome = outcome
+		} else if batch.isAcknowledged {
+			if row.outcome = rowWritten; !row.isUnsent {
+				batch.baseline.addAcknowledgedRow(row.keyHash)
+			}
+		}
+	}
+}
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	default:
+		return 1
+	}
+}
+
+// sortRows removes the unwritten rows. Of consecutive equal rows of a key, it keeps the one whose outcome is known best.
+func (s *sentRows) sortRows() {
+	rows := slices.DeleteFunc(s.rows, func(row sentRow) bool { return row.outcome == rowUnwritten })
+	slices.SortFunc(rows, func(a, b sentRow) int {
+		if a.keyHash != b.keyHash {
+			return cmp.Compare(a.keyHash, b.keyHash)
+		}
+		return cmp.Compare(a.order, b.order)
+	})
+	s.rows = rows[:0]
+	keyStartIndex := 0
+	for index, row := range rows {
+		lastIndex := len(s.rows) - 1
+		if lastIndex < keyStartIndex || s.rows[lastIndex].checksum != row.checksum {
+			s.rows = append(s.rows, row)
+		} else if last := &s.rows[lastIndex]; cmp.Or(compareBools(last.isUnproven, row.isUnproven), cmp.Compare(row.outcome, last.outcome)) >= 0 {
+			*last = row
+		}
+		if index+1 == len(rows) || rows[index+1].keyHash != row.keyHash {
+			s.rows[len(s.rows)-1].isLatest = true
+			slices.SortFunc(s.rows[keyStartIndex:], func(a, b sentRow) int {
+				return cmp.Or(cmp.Compare(a.checksum, b.checksum), compareBools(a.isUnproven, b.isUnproven), cmp.Compare(a.order, b.order))
+			})
+			keyStartIndex = len(s.rows)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package rowfile
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+)
+
+// contentSampleSize bytes at each end of a local file identify its content.
+const contentSampleSize = 16 << 10
+
+// Fingerprints let a later import recognize a part of a dataset. Each includes the key prefix. A pipe has none.
+type Fingerprints struct {
+	// Paths identify each input as it was given, and then each file, with symbolic links resolved.
+	Paths []uint64
+	// Contents identify files under any name.
+	Contents []uint64
+	// IsFileCopy reports, by file index, whether an earlier file of the dataset has the same content.
+	IsFileCopy []bool
+}
+
+// ComputeFingerprints returns distinct fingerprints. It ignores a file that cannot be read, which ReadRows reports in its turn.
+func (d *Dataset) ComputeFingerprints(ctx context.Context) (Fingerprints, error) {
+	keysChecksum := uint64(0)
+	if d.options.KeysFile != "" {
+		keysChecksum, _ = d.keysFile.getChecksum() // OpenDataset has returned any error.
+	}
+	paths, contents := make([]uint64, len(d.files)), make([]uint64, len(d.files))
+	var readers errgroup.Group
+	readers.SetLimit(maxOpenFileCount)
+	for index, file := range d.files {
+		readers.Go(func() error {
+			if file.isPipe() {
+				return nil
+			}
+			absolutePath, err := file.files.getAbsolutePath(file.path)
+			paths[index] = xxhash.Sum64(d.formatPathIdentity(file.files, resolveLinks(file.files, absolutePath)))
+			if sample := file.readSample(ctx, d.options); sample != nil {
+				contents[index] = xxhash.Sum64(fmt.Appendf(sample, "%d %q %d", file.size, d.options.KeyPrefix, keysChecksum))
+			}
+			return err
+		})
+	}
+	err := readers.Wait()
+	var inputPaths []uint64
+	for _, input := range d.Inputs {
+		inputPaths = append(inputPaths, input.Fingerprint)
+	}
+	isListed := map[uint64]bool{0: true}
+	isRepeated := func(fingerprint uint64) bool {
+		wasListed := isListed[fingerprint]
+		isListed[fingerprint] = true
+		return wasListed
+	}
+	result := Fingerprints{Paths: slices.DeleteFunc(slices.Concat(inputPaths, paths), isRepeated), IsFileCopy: make([]bool, len(d.files))}
+	for index, fingerprint := range contents {
+		if isRepeated(fingerprint) {
+			result.IsFileCopy[index] = fingerprint != 0
+		} else {
+			result.Contents = append(result.Contents, fingerprint)
+		}
+	}
+	return result, err
+}
+
+func (d *Dataset) formatPathIdentity(files fileSystem, absolutePath string) []byte {
+	return fmt.Appendf(nil, "%q %q", files.formatPath(absolutePath), d.options.KeyPrefix)
+}
+
+// readSample returns bytes that identify the content of the file. It returns nil if the file may have no rows, because
+// unrelated jobs write equal empty files.
+func (f dataFile) readSample(ctx context.Context, options ReadOptions) []byte {
+	isSmall := f.size <= 2*contentSampleSize
+	if _, isLocal := f.files.(localFileSystem); !isLocal {
+		if isSmall {
+			return nil
+		}
+		return []byte(f.version)
+	}
+	if isSmall {
+		if rowCount, err := f.countFileRows(ctx, options); err == nil && rowCount == 0 {
+			return nil
+		}
+	}
+	partSize := min(f.size, contentSampleSize)
+	sample := make([]byte, 2*partSize)
+	if f.files.readRange(ctx, f.path, sample[:partSize], 0) != nil || f.files.readRange(ctx, f.path, sample[partSize:], f.size-partSize) != nil {
+		return nil
+	}
+	return sample
+}
+
+// HashConversion returns a hash of the options and the partition types, which decide what row a line or record becomes.
+// It follows BindPartitionTypes.
+func (d *Dataset) HashConversion() uint64 {
+	partitionTypes := map[string]bool{}
+	for _, file := range d.files {
+		for column, value := range file.partitionValues {
+			if value.inferred != nil {
+				partitionTypes[fmt.Sprintf("%q %s", column, GetScalarType(value.inferred))] = true
+			}
+		}
+	}
+	o := d.options
+	return xxhash.Sum64(fmt.Appendf(nil, "%q %v %q %q", []string{o.KeyColumn, o.VectorColumn, o.VersionColumn, o.VectorBytes},
+		[]bool{o.HasNoKeyColumn, o.HasNoVersionColumn, o.AcceptsVersions}, slices.Sorted(slices.Values(o.IgnoredColumns)), slices.Sorted(maps.Keys(partitionTypes))))
+}
