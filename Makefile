@@ -70,8 +70,8 @@ update-seeds:
 
 # Rewrites only the fixtures of the unreleased feature version. After a release, give the next version new file names.
 update-fixtures:
-	$(GO) test ./test -run 'TestNew.*ArchiveOpens' -archive-output testdata/data-directories/format-5.tar.zst \
-		-recovery-archive-output testdata/recovery/format-5.tar.zst -catalogue-archive-output testdata/catalogue/format-5.tar.zst
+	$(GO) test ./test -run 'TestNew.*ArchiveOpens' -archive-output testdata/data-directories/format-6.tar.zst \
+		-recovery-archive-output testdata/recovery/format-6.tar.zst -catalogue-archive-output testdata/catalogue/format-6.tar.zst
 
 test-python: build
 	cd clients/python && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy && PYTHONPATH=src $(PYTHON) -m pytest

@@ -108,7 +108,7 @@ func TestStoredDataDirectoriesOpen(t *testing.T) {
 // The upgrade of a stopped cluster waits for every registered node, so an empty directory must be able to replace a lost one.
 func TestStoppedClusterIsUpgradedAfterTheLossOfANodeOfEachRole(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"format-1", "format-2", "format-3", "format-4"} {
+	for _, name := range []string{"format-1", "format-2", "format-3", "format-4", "format-5"} {
 		t.Run(name, func(t *testing.T) {
 			archive, err := os.ReadFile("testdata/data-directories/" + name + ".tar.zst")
 			require.NoError(t, err)

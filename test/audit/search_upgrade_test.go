@@ -10,18 +10,18 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
 // Three query nodes without mirrors all answer each search, and follow each other's probe sets.
 func TestSearchesDuringARollingUpgrade(t *testing.T) {
-	if !harness.IsLongRun() {
-		t.Skip("requires -long")
-	}
+	runForEachRelease(t, testSearchesDuringARollingUpgrade)
+}
+
+func testSearchesDuringARollingUpgrade(t *testing.T, release, previousBinary string) {
 	t.Setenv("VECLOG_INDEX_TRAINING_ROWS", "20000")
 	t.Setenv("VECLOG_QUERY_REPLICAS", "1")
-	cluster := startClusterOfBinary(t, harness.BuildRelease(t, "362a797c"), "--query-nodes", "3", "--gateways", "2")
+	cluster := startClusterOfBinary(t, previousBinary, "--query-nodes", "3", "--gateways", "2")
 	var gateways []*client.Client
 	for _, address := range cluster.getGatewayFlags("--grpc-address") {
 		api, err := client.New(client.Config{Addresses: []string{address}, Timeout: recoveryTimeout})
@@ -65,15 +65,13 @@ func TestSearchesDuringARollingUpgrade(t *testing.T) {
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, len(result.Profile), len(queryNodes))
 			for _, call := range result.Profile {
-				require.Equal(t, call.Outcome == "answered" && isUpgraded[call.Node], call.Method != "", "%+v", call)
+				reportsMethod := isUpgraded[call.Node] || release != "362a797c"
+				require.Equal(t, call.Outcome == "answered" && reportsMethod, call.Method != "", "%+v", call)
 			}
 		}
 	}
 	for _, api := range gateways {
-		harness.WaitUntil(t, "the feature version is 5", func() bool {
-			status, err := api.GetStatus(t.Context())
-			return err == nil && feature.Version(status.GetFeatureVersion()) >= feature.Version5
-		})
+		require.NoError(t, waitForLatestVersion(t, api))
 	}
 	readPages("after the upgrade")
 	query.Vector[0]++

@@ -16,7 +16,15 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-const previousRelease = "362a797c"
+// runForEachRelease runs a test of make test-long for each release from which a rolling upgrade must work.
+func runForEachRelease(t *testing.T, test func(t *testing.T, release, binary string)) {
+	if !harness.IsLongRun() {
+		t.Skip("requires -long")
+	}
+	for _, release := range []string{"362a797c", "7578b9bf"} {
+		t.Run(release, func(t *testing.T) { test(t, release, harness.BuildRelease(t, release)) })
+	}
+}
 
 // upgradeStage restarts nodes with binary, one at a time.
 type upgradeStage struct {
@@ -27,11 +35,9 @@ type upgradeStage struct {
 // TestRollingUpgrade restarts each node of a loaded, indexed cluster with this build. The Python client and the backup and restore commands
 // are those of the previous release. Raw calls may fail, because they have deliberate timeouts and also go to a stopped gateway.
 // Calls of a client library must succeed.
-func TestRollingUpgrade(t *testing.T) {
-	if !harness.IsLongRun() {
-		t.Skip("requires -long")
-	}
-	previousBinary := harness.BuildRelease(t, previousRelease)
+func TestRollingUpgrade(t *testing.T) { runForEachRelease(t, testRollingUpgrade) }
+
+func testRollingUpgrade(t *testing.T, _, previousBinary string) {
 	for name, hasCatalogue := range map[string]bool{"plain": false, "catalogue": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Setenv("VECLOG_INDEX_TRAINING_ROWS", "150")
@@ -82,10 +88,11 @@ func TestRollingUpgrade(t *testing.T) {
 
 // Each upgraded log node must complete a quorum with the only other one, by the clean stop that the previous release has recorded.
 func TestRollingUpgradeBesideADeadLogNode(t *testing.T) {
-	if !harness.IsLongRun() {
-		t.Skip("requires -long")
-	}
-	cluster := startClusterOfBinary(t, harness.BuildRelease(t, previousRelease), "--gateways", "2")
+	runForEachRelease(t, testRollingUpgradeBesideADeadLogNode)
+}
+
+func testRollingUpgradeBesideADeadLogNode(t *testing.T, _, previousBinary string) {
+	cluster := startClusterOfBinary(t, previousBinary, "--gateways", "2")
 	api := connectToGateways(t, cluster)
 	recordHistory(t, cluster, Config{Seed: 1, IsUpgrade: true}, func(recorder *Recorder) error {
 		deadNode := cluster.getNodes("log")[0]
