@@ -119,6 +119,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [search-sketches](search-sketches.md) | Two-bit sketches ahead of those codes | Current |
 | [search-scheduling](search-scheduling.md) | How many exact scans run at once | Current; workers superseded by [search-preemption](search-preemption.md) |
 | [search-preemption](search-preemption.md) | Fair sharing of a query node's cores | Current |
+| [read-panics](read-panics.md) | Containing the panic of a read | Current |
 
 ## The index
 

@@ -396,3 +396,16 @@ func TestGatewayUsesNoQuorumOfFormerMetaNodes(t *testing.T) {
 	cluster.waitForRecoveredNodes()
 	created.VerifyHistory()
 }
+
+// A mistyped name or zone would otherwise let the other log nodes vote without the only copy of a write.
+func TestRebuildRefusesToDeclareARunningLogNodeLost(t *testing.T) {
+	t.Parallel()
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}
+	cluster.createUnflushedCollection("unflushed")
+	cluster.KillNodes("meta-1", "meta-2")
+	arguments := []string{"meta-1", "meta-2", "--object-store", cluster.GetObjectStoreURL()}
+	harness.WaitUntil(t, "the declaration is refused", func() bool {
+		_, err := cluster.runDeclareLost(append(arguments, "log-0")...)
+		return err != nil && strings.Contains(err.Error(), "log node log-0 answers, so it is not lost")
+	})
+}

@@ -362,3 +362,10 @@ The [journal](../README.md) has the design decisions.
 | [rows-changed-during-a-wait](rows-changed-during-a-wait.md) | Full passes, scans and exports used rows that they had verified before a wait | Fixed |
 | [corrupt-position-in-filtered-scan](corrupt-position-in-filtered-scan.md) | A corrupt position ended a query node during a filtered scan | Fixed |
 | [facet-of-a-partial-response](facet-of-a-partial-response.md) | A facet of 40 values was refused as invalid during a fault | Fixed |
+| [max-distance-crash](max-distance-crash.md) | A search with an unmet `max_distance` ended two query nodes | Fixed |
+| [destructive-flags-from-environment](destructive-flags-from-environment.md) | The environment made destructive choices | Fixed |
+| [stalled-side-socket](stalled-side-socket.md) | A stalled side socket failed a third of all inserts | Fixed |
+| [outdated-gateway-after-upgrade](outdated-gateway-after-upgrade.md) | A drained gateway of an earlier release kept serving | Fixed |
+| [removed-log-nodes-renew-lease](removed-log-nodes-renew-lease.md) | Removed log nodes kept a retired gateway reading | Fixed |
+| [feed-wait-outlives-access](feed-wait-outlives-access.md) | A feed wait outlived its key and its alias | Fixed |
+| [unreported-security-changes](unreported-security-changes.md) | An invalid key file and parts of admin calls went unreported | Fixed |
