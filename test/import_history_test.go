@@ -54,6 +54,10 @@ func TestImportHistoryFollowsACollectionToItsSuccessors(t *testing.T) {
 	requireCommand(t, otherCluster, "restore", "--from", backupURL, "--collection", "photos")
 	requireRefusal(otherCluster, "photos")
 
+	requireCommand(t, cluster, "alias", "set", "current", "photos")
+	requireCommand(t, cluster, "mirror", "photos", "switched", "--switch-alias", "current")
+	requireRefusal(cluster, "current")
+
 	require.NoError(t, os.WriteFile(filepath.Join(inputDirectory, "1.jsonl"), []byte(`{"key": "added", "vector": [1]}`), 0o600))
 	for _, flags := range [][]string{{"--ambiguous-rows", "skip"}, nil} {
 		output, err = runImport(otherCluster, cacheDirectory, "photos", inputDirectory, flags...)

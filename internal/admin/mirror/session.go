@@ -45,6 +45,9 @@ type session struct {
 	// settingsMutex is held during copySettings.
 	settingsMutex   sync.Mutex
 	scheduleWarning sync.Once
+	// hasImportHistory is set once the target has the source's import history, through lastImportRunID.
+	hasImportHistory bool
+	lastImportRunID  uint64
 	// fence is nil until a switch tries to fence the source. It belongs to runToGoal until followSource has returned.
 	fence *sourceFence
 	// lastWriteTime is when the last write to the target succeeded, or when the session began.

@@ -22,6 +22,9 @@ func (s *session) copySettings(ctx context.Context) (isReady bool, _ error) {
 	if err := s.raiseRetention(ctx, source); err != nil {
 		return false, err
 	}
+	if err := s.copyImportHistory(ctx); err != nil {
+		return false, err
+	}
 	if copiedTime, _ := s.parts.getProgress(); !copiedTime.IsZero() && s.getExtraKeysPosition() == "" {
 		if err := s.copySnapshotSchedule(ctx); err != nil {
 			return false, err
