@@ -72,3 +72,28 @@ func TestRebuildTakesLaterSettingsAliasesAndSnapshotsFromTheStore(t *testing.T) 
 	requireCommand(t, cluster.Cluster, "restore", "--collection", "photos", "--snapshot", "created", "--as", "copy")
 	require.Len(t, scanRowsByKey(t, c, "copy"), 10)
 }
+
+func TestRebuildTakesLaterWriteStatesFromTheLogs(t *testing.T) {
+	t.Parallel()
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}
+	ctx, c := t.Context(), cluster.Client
+	cluster.CreateCollection(client.Collection{Name: "photos", Dimension: 2, ShardCount: 2, TombstoneRetention: time.Hour}).InsertKeys(0, 10)
+	cluster.CreateCollection(client.Collection{Name: "demoted", ShardCount: 2})
+	requireCommand(t, cluster.Cluster, "mirror", "photos", "promoted", "--until-caught-up")
+	cluster.rebuildWithoutChanges(func() {
+		_, err := c.PromoteCollection(ctx, "promoted", false)
+		require.NoError(t, err)
+		insertRows(t, c, "promoted", client.Row{Key: "later", Vector: []float32{1, 2}})
+		_, err = c.DemoteCollection(ctx, "demoted")
+		require.NoError(t, err)
+	})
+
+	_, err := cluster.RunCommand("mirror", "photos", "promoted", "--until-caught-up")
+	require.Error(t, err)
+	require.Contains(t, scanRowsByKey(t, c, "promoted"), "later")
+	for name, expectedMode := range map[string]string{"photos": "writable", "promoted": "writable", "demoted": "standby"} {
+		harness.WaitUntil(t, name+" is "+expectedMode, func() bool { return string(describeCollection(t, c, name).WriteState.Mode) == expectedMode })
+	}
+	_, err = c.DemoteCollection(ctx, "photos")
+	require.NoError(t, err)
+}

@@ -70,7 +70,7 @@ func (c *Cluster) recoverSettings(ctx context.Context, draft *metastore.Recovery
 	return nil
 }
 
-// recoverWriteStates leaves the comparison with the write fences to a flush node, because no log node serves before the rebuild.
+// recoverWriteStates leaves the comparison with the write fences to the gateways, because no log node serves before the rebuild.
 func recoverWriteStates(draft *metastore.RecoveryDraft, collectionIDs []uint64, plan *Plan) {
 	if state := draft.State; state.FeatureVersion < feature.Version6 && len(state.ListNodesBelowFeatureVersion(feature.Version6)) > 0 {
 		if len(state.WriteStates) > 0 {

@@ -9,9 +9,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
+// HeadsReader is implemented by Client.
+type HeadsReader interface {
+	ReadHeads(ctx context.Context, schema *metapb.Collection, request HeadsRequest) error
+}
+
 // ReadFences returns the write fence of each log group of a collection, in any order. Each is at least as late as every fence that its
 // group had acknowledged before the call. It requires feature version 6.
-func (c *Client) ReadFences(ctx context.Context, schema *metapb.Collection) (fences []record.Fence, err error) {
+func ReadFences(ctx context.Context, log HeadsReader, schema *metapb.Collection) (fences []record.Fence, err error) {
 	request := HeadsRequest{OnHead: func(uint32, uint64) {}, onFence: func(_ uint32, received *logpb.WriteFence) {
 		fence := record.Fence{Epoch: received.Epoch}
 		copy(fence.Writer[:], received.Writer)
@@ -21,7 +26,7 @@ func (c *Client) ReadFences(ctx context.Context, schema *metapb.Collection) (fen
 	for index := range schema.LogGroupCount {
 		request.Shards = append(request.Shards, index)
 	}
-	if err := c.ReadHeads(ctx, schema, request); err != nil {
+	if err := log.ReadHeads(ctx, schema, request); err != nil {
 		return nil, err
 	}
 	if len(fences) != len(request.Shards) {

@@ -30,7 +30,10 @@ func (s *CatalogState) GetCopy(collectionID uint64) writestate.Collection {
 
 // checkWriteStateIsChangeable precedes every transition and every write of a mirror checkpoint.
 func (s *CatalogState) checkWriteStateIsChangeable(collectionID uint64) error {
-	return s.checkLive(collectionID)
+	if err := s.checkLive(collectionID); err != nil || !s.UnverifiedWriteStates[collectionID] {
+		return err
+	}
+	return fmt.Errorf("the metadata was rebuilt, and the write state of collection %q has not been read from its logs yet", s.Collections[collectionID].Name)
 }
 
 // getChangeableCopy is GetCopy for a transition. It returns ErrConflict unless expectedEpoch is nil or the current epoch.

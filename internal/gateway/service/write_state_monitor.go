@@ -48,6 +48,9 @@ type writeStateObservation struct {
 }
 
 func (a *administrator) monitorWriteStates(ctx context.Context) {
+	var verification sync.WaitGroup
+	defer verification.Wait()
+	verification.Go(func() { a.verifyWriteStates(ctx) })
 	m := &writeStateMonitor{administrator: a}
 	for wait.Sleep(ctx, writeStatePollInterval) == nil {
 		if state := a.Catalog.GetState(); state.FeatureVersion >= feature.Version6 {
