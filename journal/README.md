@@ -95,6 +95,8 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [s3-credentials](s3-credentials.md) | minio-go's sources and cache, with a fallback to valid credentials | Current |
 | [erasure-of-replaced-rows](erasure-of-replaced-rows.md) | Keeping the erasure deadline on every disk | Current |
 | [erasure-clock](erasure-clock.md) | One clock for erasure deadlines, and reporting a missed one | Current |
+| [erasure-in-snapshots](erasure-in-snapshots.md) | Purging the rows that were deleted before a snapshot | Current |
+| [settings-in-recovery](settings-in-recovery.md) | Proving that settings are current, and the source of each kind of metadata in a rebuild | Current |
 | [snapshots-and-restore](snapshots-and-restore.md) | Snapshots, retained drops and restore by copying | Current |
 | [restore-completeness](restore-completeness.md) | Detecting an incomplete bucket | Current |
 | [restored-service](restored-service.md) | Restoring aliases and the trained index | Current |

@@ -22,7 +22,7 @@ A wrong wall clock must never shorten the retention. None of the rejected option
 | A timestamp in each tombstone | It comes from a gateway's wall clock |
 | The [erasure clock](erasure-clock.md) | It errs in the opposite direction: it may jump forward, because an early erasure is safe |
 | The coordinator's expiry clock | A stale reading dates a tombstone too early, and its times mean nothing in another cluster |
-| **Ages of positions in the manifest** | Chosen. The owner marks its checkpoint 8 times in each retention, ages the marks by its monotonic clock, and commits the ages. Every failure only loses age |
+| **Ages of positions in the manifest** | Chosen. The owner marks its checkpoint 8 times in each retention, ages the marks by its monotonic clock, and commits the ages. Every failure only loses age. The spacing of the marks is superseded by [tombstones-outlast-their-bound](bugs/tombstones-outlast-their-bound.md) |
 
 A restore discards the ages, so the retention starts again. An idle shard commits its ages at least hourly until all have expired, or frequent takeovers would keep them young forever.
 

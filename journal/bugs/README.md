@@ -369,3 +369,17 @@ The [journal](../README.md) has the design decisions.
 | [removed-log-nodes-renew-lease](removed-log-nodes-renew-lease.md) | Removed log nodes kept a retired gateway reading | Fixed |
 | [feed-wait-outlives-access](feed-wait-outlives-access.md) | A feed wait outlived its key and its alias | Fixed |
 | [unreported-security-changes](unreported-security-changes.md) | An invalid key file and parts of admin calls went unreported | Fixed |
+| [rebuild-undoes-promotion](rebuild-undoes-promotion.md) | A rebuild of the metadata undid a promotion, and the mirror then deleted flushed rows | Fixed |
+| [rebuild-takes-older-settings](rebuild-takes-older-settings.md) | A rebuild shortened a tombstone retention, although the store had the later one | Fixed |
+| [rebuild-revives-mirror-checkpoint](rebuild-revives-mirror-checkpoint.md) | A rebuild revived a mirror checkpoint that a promotion had deleted | Fixed |
+| [flush-omits-settings](flush-omits-settings.md) | A flush returned before a changed retention was stored | Fixed |
+| [restore-ignores-lost-settings](restore-ignores-lost-settings.md) | A restore reported complete data with a missing or corrupt setting | Fixed |
+| [restore-joins-other-settings](restore-joins-other-settings.md) | A restore kept the settings of an interrupted restore of another backup | Fixed |
+| [earlier-restore-omits-settings](earlier-restore-omits-settings.md) | The restore command of an earlier release silently omitted settings | Fixed |
+| [later-snapshot-keeps-deleted-rows](later-snapshot-keeps-deleted-rows.md) | A snapshot kept the rows that were deleted before it | Fixed |
+| [rollback-keeps-term-files](rollback-keeps-term-files.md) | Term files kept deleted values after a rollback | Fixed |
+| [restored-tombstones-never-erased](restored-tombstones-never-erased.md) | Restored tombstones were never erased once their retention was removed | Fixed |
+| [mixed-flush-nodes-expire-nothing](mixed-flush-nodes-expire-nothing.md) | Flush nodes of two releases left the expiry to each other | Fixed |
+| [missed-erasure-has-no-alert](missed-erasure-has-no-alert.md) | A missed erasure deadline raised no alert | Fixed |
+| [tombstones-outlast-their-bound](tombstones-outlast-their-bound.md) | Tombstones outlasted their bound after a restart or a lowered retention | Fixed |
+| [status-forgets-corrupt-segment](status-forgets-corrupt-segment.md) | The status forgot a corrupt live segment after 10 s | Fixed |

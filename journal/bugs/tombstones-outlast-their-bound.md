@@ -1,0 +1,11 @@
+# Tombstones outlasted their bound after a restart or a lowered retention
+
+**Found by** an independent model-run test, which restarted flush nodes under a retention of 56 s, and a key stayed for 107 s. After a change from 3,600 s to 48 s, one stayed for 94 s.
+
+**Cause.** Marks were an eighth of the *former* retention apart. That used up the whole allowance, and an idle shard committed its ages only as often, or once a minute.
+
+**Fix.** Every checkpoint gets a mark, and marks are removed only while the error of an age stays below a tenth of that age. An idle shard commits 128 times in a retention, and a new owner after 1, 2, 4 and more minutes. A commit at each handover was not built, because it would not cover a crash. Each change of owner still loses up to one interval, and the time without an owner.
+
+**Test.** `TestLoweredRetentionCountsFromTheDelete`, `TestChangesOfOwnerLengthenTheRetentionByAtMostAnEighth`.
+
+**Cost.** By calculation, a busy shard with a retention of 7 days has about 150 marks instead of 9, which adds 2 KB to its manifest.
