@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
@@ -125,6 +126,19 @@ func checkRanking(ranking *termindex.Ranking) error {
 	return nil
 }
 
+// chooseLengthCount returns the number of live rows from whose lengths the word_count of request follows. Each costs about 100 ns.
+// Below feature version 6 the sample is small, because a gateway of an earlier release asks for that sum with each uncached word.
+func (n *queryNode) chooseLengthCount(request *querypb.TextStatisticsRequest) int {
+	switch {
+	case request.OmitsWordCount:
+		return 0
+	case n.getFeatureVersion() < feature.Version6:
+		return 1 << 10
+	default:
+		return 1 << 15
+	}
+}
+
 // GetTextStatistics implements querypb.QueryServer.
 func (n *queryNode) GetTextStatistics(ctx context.Context, request *querypb.TextStatisticsRequest) (*querypb.TextStatisticsResponse, error) {
 	if err := n.admitRead(); err != nil {
@@ -168,7 +182,7 @@ func (n *queryNode) GetTextStatistics(ctx context.Context, request *querypb.Text
 			core.Yield()
 			return read.removeDeadRows(rows), ctx.Err()
 		}
-		statistics, err := ranking.ComputeStatistics(read.liveRowCount-uncoveredRowCount, !request.OmitsWordCount, removeDeadRows)
+		statistics, err := ranking.ComputeStatistics(read.liveRowCount-uncoveredRowCount, n.chooseLengthCount(request), removeDeadRows)
 		response.WordCount, response.MatchCounts = statistics.WordCount+uncovered.WordCount, statistics.MatchCounts
 		for index, count := range uncovered.MatchCounts {
 			response.MatchCounts[index] += count

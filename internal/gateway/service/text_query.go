@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -111,6 +112,17 @@ type textStatistics struct {
 	// positionSum sums the applied positions of the shards, so it grows by 1 with each written row.
 	positionSum uint64
 	readTime    time.Time
+	// isRenewing is set once a search has begun to read the successor of the statistics of allWords.
+	isRenewing atomic.Bool
+}
+
+// claimRenewal returns true once, when s has used three quarters of the writes or of the time for which it is usable. One search thus
+// renews the statistics of allWords while the others still use them. Otherwise all concurrent searches would read them at their expiry.
+func (s *textStatistics) claimRenewal(positionSum uint64, now time.Time) bool {
+	if s == nil || positionSum <= s.positionSum {
+		return false
+	}
+	return !s.isUsable(positionSum+(positionSum-s.positionSum)/3, now.Add(now.Sub(s.readTime)/3)) && s.isRenewing.CompareAndSwap(false, true)
 }
 
 // isUsable is false for nil.
@@ -165,6 +177,9 @@ func (r *reader) runWeightedSearch(ctx context.Context, route *fanout.ReadRoute,
 		}
 		now, statistics := time.Now(), make([]wordStatistics, len(query.Words))
 		total, _ := r.wordStatistics.Get(newWordKey(query, allWords))
+		if total.claimRenewal(route.SumKnownPositions(), now) {
+			total = wordStatistics{}
+		}
 		for index, word := range query.Words {
 			statistics[index], _ = r.wordStatistics.Get(newWordKey(query, word))
 		}

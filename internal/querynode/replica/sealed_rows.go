@@ -43,6 +43,10 @@ func (s *sealedRows) getPosition(row int) uint64 { return s.getBatchPosition(s.g
 
 // readPositions sets positions[i] to getPosition(firstRow + i). It searches the omissions only once.
 func (s *sealedRows) readPositions(firstRow int, positions []uint64) {
+	if len(s.omissions) == 0 && s.droppedCount > 0 {
+		copy(positions, s.positions[firstRow:])
+		return
+	}
 	omittedCount := s.getBatchRow(firstRow) - firstRow
 	for index := range positions {
 		for omittedCount < len(s.omissions) && int(s.omissions[omittedCount]) <= firstRow+index {

@@ -192,12 +192,14 @@ func TestStatisticsCountOnlyTheLiveRowsOfTheReadShards(t *testing.T) {
 	f.writeCaptions(0, 90, func(int) string { return "new words" })
 	f.writeRows(f.shards[0], record.Row{Key: []byte("0"), Deleted: true})
 	r := f.beginRead(func(shardIndex int) bool { return shardIndex == 0 })
-	statistics, _ := f.computeStatistics(r, key, true, "absent", "new", "old", "word")
+	statistics, _ := f.computeStatistics(r, key, testLengthCount, "absent", "new", "old", "word")
 	require.Equal(t, TextStatistics{WordCount: 44*2 + 5*4, MatchCounts: []uint64{0, 44, 5, 49}}, statistics)
 }
 
+const testLengthCount = 1 << 15
+
 // computeStatistics takes words that ascend. testedCount is the number of rows whose liveness has been tested.
-func (f *fixture) computeStatistics(r *read, key termquery.Column, countsWords bool, words ...string) (_ TextStatistics, testedCount int) {
+func (f *fixture) computeStatistics(r *read, key termquery.Column, lengthCount int, words ...string) (_ TextStatistics, testedCount int) {
 	var terms []textquery.Term
 	for _, word := range words {
 		terms = append(terms, textquery.Term{Word: word})
@@ -210,7 +212,7 @@ func (f *fixture) computeStatistics(r *read, key termquery.Column, countsWords b
 	}
 	ranking := f.collection.StartRanking(textquery.New(key, terms, false, 1), r.applied)
 	defer ranking.Release()
-	statistics, err := ranking.ComputeStatistics(liveRowCount, countsWords, func(rows []RowID) ([]RowID, error) {
+	statistics, err := ranking.ComputeStatistics(liveRowCount, lengthCount, func(rows []RowID) ([]RowID, error) {
 		require.True(f.t, slices.IsSorted(rows))
 		testedCount += len(rows)
 		return slices.DeleteFunc(rows, func(id RowID) bool {
@@ -235,15 +237,15 @@ func TestStatisticsOfARareWordAreExactAfterManyUpdates(t *testing.T) {
 	for range 3 {
 		f.writeCaptions(57_000, 3000, func(int) string { return "dog photo" })
 	}
-	statistics, _ := f.computeStatistics(f.beginRead(nil), key, false, "dog", "eiffel")
+	statistics, _ := f.computeStatistics(f.beginRead(nil), key, 0, "dog", "eiffel")
 	require.Equal(t, []uint64{3000, 40}, statistics.MatchCounts)
-	statistics, testedCount := f.computeStatistics(f.beginRead(nil), key, false, "cat")
+	statistics, testedCount := f.computeStatistics(f.beginRead(nil), key, 0, "cat")
 	require.InEpsilon(t, 57_000-40, statistics.MatchCounts[0], 0.01)
 	require.Less(t, testedCount, 3*minLivePostingCount)
 }
 
 func TestWordCountOmitsTheLengthsOfSupersededRows(t *testing.T) {
-	for _, rowCount := range []int{20_000, 3 * liveLengthCount} {
+	for _, rowCount := range []int{20_000, 4 * testLengthCount} {
 		f := newFixture(t, 4, disableMerges)
 		key := f.setTextIndex(testTextIndex)
 		getCaption := func(index int) string { return strings.Repeat("a ", 1+index%7) }
@@ -253,8 +255,8 @@ func TestWordCountOmitsTheLengthsOfSupersededRows(t *testing.T) {
 		for index := range rowCount {
 			expected += len(getCaption(index)) / 2
 		}
-		statistics, _ := f.computeStatistics(f.beginRead(nil), key, true)
-		if require.InEpsilon(t, expected, statistics.WordCount, 0.02); rowCount <= liveLengthCount {
+		statistics, _ := f.computeStatistics(f.beginRead(nil), key, testLengthCount)
+		if require.InEpsilon(t, expected, statistics.WordCount, 0.02); rowCount <= testLengthCount {
 			require.EqualValues(t, expected, statistics.WordCount)
 		}
 	}
@@ -270,7 +272,7 @@ func TestStatisticsOfAFrequentWordOmitItsSupersededRows(t *testing.T) {
 	f.writeCaptions(rowCount/3, rowCount/3, func(int) string { return "cat photo" })
 	for _, shardCount := range []int{2, 1} {
 		r, liveRowCount := f.beginRead(func(shardIndex int) bool { return shardIndex < shardCount }), rowCount/2*shardCount
-		statistics, _ := f.computeStatistics(r, key, false, "cat", "dog", "draft", "photo")
+		statistics, _ := f.computeStatistics(r, key, 0, "cat", "dog", "draft", "photo")
 		counts := statistics.MatchCounts
 		require.InEpsilon(t, liveRowCount*2/3, counts[0], 0.15)
 		require.InEpsilon(t, liveRowCount*2/9, counts[1], 0.15)
@@ -325,7 +327,7 @@ func TestTextIndexOfAnEarlierAnalyzerServesDuringItsRebuild(t *testing.T) {
 	latestKey, err := f.collection.FindTextColumn(testTextIndex.Id, analyzer.LatestVersion)
 	require.NoError(t, err)
 	for key, expected := range map[termquery.Column][]uint64{originalKey: {0, 100}, latestKey: {100, 0}} {
-		statistics, _ := f.computeStatistics(f.beginRead(nil), key, false, "plage", "plage ")
+		statistics, _ := f.computeStatistics(f.beginRead(nil), key, 0, "plage", "plage ")
 		require.Equal(t, expected, statistics.MatchCounts)
 	}
 

@@ -10,8 +10,8 @@ const (
 	// The sample of a word's postings grows until it has minLivePostingCount live rows, or is complete. A word with fewer live rows
 	// is therefore counted exactly, however many superseded rows have it.
 	minLivePostingCount = 4096
-	// The sample of the row lengths is expected to have liveLengthCount live rows, and has at most about maxLengthCount rows.
-	liveLengthCount, maxLengthCount = 1 << 16, 1 << 20
+	// The sample of the row lengths has at most maxRowsPerLiveLength rows for each live row that it should have.
+	maxRowsPerLiveLength = 32
 	// A sample takes about rowsPerSampledBlock rows from each of at least minSampledBlockCount blocks of a source.
 	// A block has about rowsPerBlock rows.
 	rowsPerSampledBlock, minSampledBlockCount, rowsPerBlock = 8, 16, 48
@@ -31,16 +31,17 @@ type TextStatistics struct {
 type DeadRowRemover func(rows []RowID) ([]RowID, error)
 
 // ComputeStatistics returns exact sums where few live rows contribute, and otherwise estimates from samples. The views have
-// liveRowCount rows outside the uncovered ranges. WordCount is 0 unless countsWords is set. The error is ErrCorrupt, or that of removeDeadRows.
+// liveRowCount rows outside the uncovered ranges. WordCount follows from the lengths of about lengthCount live rows, and is 0 if that is.
+// The error is ErrCorrupt, or that of removeDeadRows.
 // The query must not require all terms, and FindNextRows must not have been called.
-func (r *Ranking) ComputeStatistics(liveRowCount int64, countsWords bool, removeDeadRows DeadRowRemover) (TextStatistics, error) {
+func (r *Ranking) ComputeStatistics(liveRowCount int64, lengthCount int, removeDeadRows DeadRowRemover) (TextStatistics, error) {
 	s := &rowSampler{ranking: r, sources: r.sources, removeDeadRows: removeDeadRows, liveRowCount: float64(liveRowCount)}
 	for index := range s.sources {
 		s.indexedRowCount += s.sources[index].listAllRows().rowCount
 	}
 	var statistics TextStatistics
-	if countsWords {
-		statistics.WordCount = uint64(math.Round(s.countLiveWords()))
+	if lengthCount > 0 {
+		statistics.WordCount = uint64(math.Round(s.countLiveWords(float64(lengthCount))))
 	}
 	for termIndex := range r.query.Terms {
 		statistics.MatchCounts = append(statistics.MatchCounts, uint64(math.Round(s.countLivePostings(termIndex))))
@@ -97,7 +98,7 @@ func (s *rowSampler) getLiveShare() float64 { return s.liveRowCount / max(s.inde
 
 // countLiveWords scales the exact words of each source by the live share of the words in its sample. The result thus has no error
 // from the lengths of the rows as long as few are dead.
-func (s *rowSampler) countLiveWords() float64 {
+func (s *rowSampler) countLiveWords(lengthCount float64) float64 {
 	var lists []sampledList
 	var wordCount float64
 	for index := range s.sources {
@@ -107,7 +108,7 @@ func (s *rowSampler) countLiveWords() float64 {
 	if liveShare := s.getLiveShare(); liveShare == 0 || liveShare == 1 {
 		return wordCount * liveShare
 	}
-	share := min(liveLengthCount/s.liveRowCount, maxLengthCount/s.indexedRowCount)
+	share := lengthCount / max(s.liveRowCount, s.indexedRowCount/maxRowsPerLiveLength)
 	var liveRowCount, liveWordCount float64
 	for _, list := range lists {
 		sample := s.sampleList(&list, share)
