@@ -46,6 +46,7 @@ func TestWords(t *testing.T) {
 		{"Greek and Cyrillic", None, "ΟΔΌΣ οδός Ёлка", "οδοσ οδοσ елка"},
 		{"Korean", English, "빨간 자전거", "빨간 자전거"},
 		{"vowel signs", None, "किताब", "किताब"},
+		{"combining mark of the Han script", None, "a\U00016ff0b", "a\U00016ff0b"},
 		{"vowel points", None, "كِتَاب", "كتاب"},
 		{"numbers", English, "3.14 1,000 4k t-shirt", "3.14 1,000 4k t shirt"},
 		{"operators are words or separators", None, `red AND -blue "x" title: y* (z)~2`, "red and blue x title y z 2"},

@@ -28,8 +28,15 @@ var joiningEmoji = &unicode.RangeTable{
 }
 
 func isUnspaced(character rune) bool {
-	return character >= firstSpecialCharacter &&
-		(unicode.Is(unicode.Han, character) || unicode.In(character, unspacedScripts...) && unicode.IsLetter(character))
+	switch {
+	case character < firstSpecialCharacter:
+		return false
+	case unicode.Is(unicode.Han, character):
+		// The radicals are symbols, which fold to letters.
+		return !unicode.IsMark(character)
+	default:
+		return unicode.In(character, unspacedScripts...) && unicode.IsLetter(character)
+	}
 }
 
 // continuesRun includes the zero width space, which only some writers put between the words of Thai and Khmer.
