@@ -74,7 +74,7 @@ func (f *fixture) newSearchRead(request *querypb.SearchRequest) wholeRead {
 		response, err := f.node.Search(f.t.Context(), request)
 		var hits []string
 		for _, hit := range response.GetHits() {
-			hits = append(hits, fmt.Sprint(hit.Key, hit.Distance, hit.Score, hit.Attributes))
+			hits = append(hits, fmt.Sprint(hit.Key, hit.Distance, hit.Score, string(hit.Attributes)))
 		}
 		return hits, response.GetCoverage(), err
 	}
@@ -90,7 +90,7 @@ func (f *fixture) newScanRead(request *querypb.ScanRequest) wholeRead {
 		}
 		var encodedRows []string
 		for _, row := range rows {
-			encodedRows = append(encodedRows, fmt.Sprint(row.Key, row.Attributes))
+			encodedRows = append(encodedRows, fmt.Sprint(row.Key, string(row.Attributes)))
 		}
 		return encodedRows, response.GetCoverage(), err
 	}
