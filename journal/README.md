@@ -167,6 +167,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [attribute-index](attribute-index.md) | Inverted indexes for exact filtered searches | Superseded by [term-index](term-index.md) |
 | [term-index](term-index.md) | Tiered term files across shards, against vellum and roaring | Current |
 | [text-index](text-index.md) | BM25 on the term index, the collection's statistics, and tantivy | Current |
+| [analyzer-versions](analyzer-versions.md) | Rebuilding a text index with other words while it serves | Current |
 | [facets-and-order](facets-and-order.md) | Exact facets from ordinals and postings, and ordered pages from ranges of the term index | Current |
 | [hybrid-search](hybrid-search.md) | Fusion and `rank_by` from one view of each shard, without the attributes of most candidates | Current |
 | [filter-planner](filter-planner.md) | How a read uses the term index: direct scoring, postings by position and by list, and full passes | Current |

@@ -44,6 +44,7 @@ A node counts only live rows of the read shards for a word with up to 4,096 post
 
 Two wrong guesses came to light in an independent test. Scaling assumed that superseded rows resemble live ones: after an update had removed a word from all but 5 of 40,000 rows, it still counted
 as the word of 20,000, and those 5 rows ranked below a word of 4,000. A sample of 1,024 postings now bounds the scaled count. The mean length is still scaled, because it changes a ranking far less.
+Both estimates were later replaced: see [rare words](bugs/superseded-rows-skew-rare-words.md) and [the mean length](bugs/mean-length-of-superseded-rows.md).
 The sums also omitted the rows that a node's index lacked during a rebuild, and a gateway kept such sums until the next write. The node now analyzes those rows, as a search does.
 
 ## Against tantivy

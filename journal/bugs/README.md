@@ -383,3 +383,12 @@ The [journal](../README.md) has the design decisions.
 | [missed-erasure-has-no-alert](missed-erasure-has-no-alert.md) | A missed erasure deadline raised no alert | Fixed |
 | [tombstones-outlast-their-bound](tombstones-outlast-their-bound.md) | Tombstones outlasted their bound after a restart or a lowered retention | Fixed |
 | [status-forgets-corrupt-segment](status-forgets-corrupt-segment.md) | The status forgot a corrupt live segment after 10 s | Fixed |
+| [corrupt-term-file-crash](corrupt-term-file-crash.md) | A corrupt term file ended a query node | Fixed |
+| [corrupt-position-count](corrupt-position-count.md) | A corrupt position made a count include a deleted row | Fixed |
+| [words-beside-narrow-spaces](words-beside-narrow-spaces.md) | Keyword searches missed words beside a narrow space or an emoji | Fixed |
+| [long-words-match-by-prefix](long-words-match-by-prefix.md) | Long words matched by their first 128 bytes | Fixed |
+| [unspaced-scripts-match-by-letters](unspaced-scripts-match-by-letters.md) | Thai, Chinese and hiragana matched by single letters | Fixed |
+| [superseded-rows-skew-rare-words](superseded-rows-skew-rare-words.md) | Updates of a counter reordered the hits of a rare word | Fixed |
+| [mean-length-of-superseded-rows](mean-length-of-superseded-rows.md) | BM25 used the lengths of superseded rows | Fixed |
+| [facet-ties-of-dates](facet-ties-of-dates.md) | Tied facet values that resembled dates came last | Fixed |
+| [declared-strings-sort-as-times](declared-strings-sort-as-times.md) | An attribute declared as a string sorted by times | Fixed |
