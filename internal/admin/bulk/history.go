@@ -88,11 +88,18 @@ func (i *importer) startCheckpoint(ctx context.Context) (err error) {
 	if err := i.continueEarlierRuns(ctx, history); err != nil {
 		return err
 	}
-	// An import needs no query node. Without a count, its baseline is that of a new collection.
-	countCtx, cancel := context.WithTimeout(ctx, baselineTimeout)
+	return appendLine(i.checkpoint.file, checkpointRecord{Run: &i.header})
+}
+
+// recordBaseline precedes the first insert. An import needs no query node: without a count, its baseline is that of a new collection.
+func (i *importer) recordBaseline(ctx context.Context) error {
+	if i.checkpoint == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, baselineTimeout)
 	defer cancel()
-	count, _ := i.countRows(countCtx)
-	return appendLine(i.checkpoint.file, checkpointRecord{Run: &i.header, Start: &count})
+	count, _ := i.countRows(ctx)
+	return appendLine(i.checkpoint.file, checkpointRecord{Start: &count})
 }
 
 // continueEarlierRuns compares the input with the earlier runs that have written from it, unless --skip-rows replaces them.
@@ -225,13 +232,11 @@ func (i *importer) readEarlierRuns(pathNames, contentNames []string) (map[string
 	return runs, addRuns(slices.DeleteFunc(slices.Clone(i.localNames), func(name string) bool { return runs[name].IsInHistory }), true)
 }
 
-// registerRun adds the run to the history, unless it is there. It fails if another run with one of its inputs has been added since
+// registerRun adds the run to the history. It fails if another run with one of its inputs has been added since
 // the import read the history.
 func (i *importer) registerRun(ctx context.Context) error {
 	run := i.unregisteredRun
-	if i.unregisteredRun = nil; run == nil {
-		return nil
-	}
+	i.unregisteredRun = nil
 	if i.header.IsInHistory {
 		if err := i.target.UpdateImportHistory(ctx, &veclogv1.UpdateImportHistoryRequest{
 			Collection: i.collection.Name, ExpectedId: i.collection.ID, Update: &veclogv1.UpdateImportHistoryRequest_AddedRun{AddedRun: run},

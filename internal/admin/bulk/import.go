@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
@@ -425,7 +426,13 @@ func (i *importer) prepareWrite(ctx context.Context) error {
 	if err := i.storeSkippedEntries(); err != nil {
 		return err
 	}
-	return i.registerRun(ctx)
+	if i.unregisteredRun == nil {
+		return nil
+	}
+	var steps errgroup.Group
+	steps.Go(func() error { return i.recordBaseline(ctx) })
+	steps.Go(func() error { return i.registerRun(ctx) })
+	return steps.Wait()
 }
 
 // sendBatch fails, and discards the batch, if an earlier one has failed or ctx has ended.

@@ -2,16 +2,23 @@ package rowfile
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"maps"
+	"os"
+	"path"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 )
 
-// contentSampleSize bytes at each end of a local file identify its content.
-const contentSampleSize = 16 << 10
+const (
+	// contentSampleSize bytes at each end of a large local file identify its content.
+	contentSampleSize = 16 << 10
+	// maxEmptyTextSize exceeds the size of a compressed JSON file without rows.
+	maxEmptyTextSize = 512
+)
 
 // Fingerprints let a later import recognize a part of a dataset. Each includes the key prefix. A pipe has none.
 type Fingerprints struct {
@@ -32,17 +39,21 @@ func (d *Dataset) ComputeFingerprints(ctx context.Context) (Fingerprints, error)
 	paths, contents := make([]uint64, len(d.files)), make([]uint64, len(d.files))
 	var readers errgroup.Group
 	readers.SetLimit(maxOpenFileCount)
+	resolvedDirectories := map[string]string{}
 	for index, file := range d.files {
+		if file.isPipe() {
+			continue
+		}
+		resolvedPath, err := file.resolvePath(resolvedDirectories)
+		if err != nil {
+			return Fingerprints{}, err
+		}
+		paths[index] = xxhash.Sum64(d.formatPathIdentity(file.files, resolvedPath))
 		readers.Go(func() error {
-			if file.isPipe() {
-				return nil
-			}
-			absolutePath, err := file.files.getAbsolutePath(file.path)
-			paths[index] = xxhash.Sum64(d.formatPathIdentity(file.files, resolveLinks(file.files, absolutePath)))
 			if sample := file.readSample(ctx, d.options); sample != nil {
 				contents[index] = xxhash.Sum64(fmt.Appendf(sample, "%d %q %d", file.size, d.options.KeyPrefix, keysChecksum))
 			}
-			return err
+			return nil
 		})
 	}
 	err := readers.Wait()
@@ -67,6 +78,26 @@ func (d *Dataset) ComputeFingerprints(ctx context.Context) (Fingerprints, error)
 	return result, err
 }
 
+// resolvePath returns the absolute path of the file without symbolic links. It caches those of local directories in resolvedDirectories.
+func (f dataFile) resolvePath(resolvedDirectories map[string]string) (string, error) {
+	if _, isLocal := f.files.(localFileSystem); !isLocal {
+		return f.files.getAbsolutePath(f.path)
+	}
+	directory, name := path.Split(f.path)
+	if resolvedDirectories[directory] == "" {
+		absoluteDirectory, err := f.files.getAbsolutePath(directory)
+		if err != nil {
+			return "", err
+		}
+		resolvedDirectories[directory] = resolveLinks(f.files, absoluteDirectory)
+	}
+	resolvedPath := path.Join(resolvedDirectories[directory], name)
+	if info, err := os.Lstat(resolvedPath); err == nil && info.Mode()&os.ModeSymlink != 0 {
+		return resolveLinks(f.files, resolvedPath), nil
+	}
+	return resolvedPath, nil
+}
+
 func (d *Dataset) formatPathIdentity(files fileSystem, absolutePath string) []byte {
 	return fmt.Appendf(nil, "%q %q", files.formatPath(absolutePath), d.options.KeyPrefix)
 }
@@ -75,23 +106,31 @@ func (d *Dataset) formatPathIdentity(files fileSystem, absolutePath string) []by
 // unrelated jobs write equal empty files.
 func (f dataFile) readSample(ctx context.Context, options ReadOptions) []byte {
 	isSmall := f.size <= 2*contentSampleSize
-	if _, isLocal := f.files.(localFileSystem); !isLocal {
-		if isSmall {
+	switch _, isLocal := f.files.(localFileSystem); {
+	case !isLocal && isSmall:
+		return nil
+	case !isLocal:
+		return []byte(f.version)
+	case !isSmall:
+		sample := make([]byte, 2*contentSampleSize)
+		if f.files.readRange(ctx, f.path, sample[:contentSampleSize], 0) != nil ||
+			f.files.readRange(ctx, f.path, sample[contentSampleSize:], f.size-contentSampleSize) != nil {
 			return nil
 		}
-		return []byte(f.version)
+		return sample
 	}
-	if isSmall {
+	// Only a table has a schema, which can be large without any row.
+	if !f.isSequential || f.size <= maxEmptyTextSize {
 		if rowCount, err := f.countFileRows(ctx, options); err == nil && rowCount == 0 {
 			return nil
 		}
 	}
-	partSize := min(f.size, contentSampleSize)
-	sample := make([]byte, 2*partSize)
-	if f.files.readRange(ctx, f.path, sample[:partSize], 0) != nil || f.files.readRange(ctx, f.path, sample[partSize:], f.size-partSize) != nil {
+	// Reading the rows needs this checksum too.
+	checksum, err := f.getChecksum()
+	if err != nil {
 		return nil
 	}
-	return sample
+	return binary.LittleEndian.AppendUint64(nil, checksum)
 }
 
 // HashConversion returns a hash of the options and the partition types, which decide what row a line or record becomes.

@@ -54,7 +54,8 @@ func (s *importService) updateImportHistory(ctx context.Context, request *veclog
 	if err := validateImportHistoryUpdate(request); err != nil {
 		return nil, err
 	}
-	target, err := s.resolveTarget(ctx, request.Collection, request.ExpectedId)
+	// UpdateImportHistory reads the current catalog itself.
+	target, err := s.resolveCachedTarget(ctx, request.Collection, request.ExpectedId)
 	if err != nil {
 		return nil, err
 	}

@@ -57,6 +57,10 @@ func (s *importService) resolveTarget(ctx context.Context, name, expectedID stri
 	if _, err := s.Collections.SyncCatalog(ctx); err != nil {
 		return nil, newImportRecordsError(err)
 	}
+	return s.resolveCachedTarget(ctx, name, expectedID)
+}
+
+func (s *importService) resolveCachedTarget(ctx context.Context, name, expectedID string) (*backend.Collection, error) {
 	target, err := s.Collections.ResolveWriteTarget(ctx, name, expectedID)
 	if err != nil {
 		return nil, err
