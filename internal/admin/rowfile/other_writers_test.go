@@ -409,3 +409,20 @@ func TestCarriageReturnEndsALine(t *testing.T) {
 	}
 	require.Equal(t, []string{"a", "", "b", "c"}, lines)
 }
+
+// DuckDB 2.0.1 wrote the file, from columns of the types INTEGER[2], INTEGER[2][2], INTEGER[2][] and STRUCT(size INTEGER[2]).
+func TestNullArrayOfDuckDBShiftsNoValue(t *testing.T) {
+	rows, err := readPath("testdata/writers/duckdb_null_arrays.parquet", ReadOptions{})
+	require.NoError(t, err)
+	encoded, err := json.Marshal([]any{rows[0].Attributes, rows[1].Attributes, rows[2].Attributes})
+	require.NoError(t, err)
+	require.JSONEq(t, `[{"pairs": [null, [1, 2]]}, {"size": [1, 2], "grid": [null, [3, 4]], "box": {"size": null}},
+		{"size": [3, 4], "grid": [[5, 6], [7, 8]], "pairs": [[3, 4]], "box": {"size": [5, 6]}}]`, string(encoded))
+}
+
+// DataFusion 56 and PyArrow wrote the files.
+func TestTypesThatOnlyTheStoredArrowSchemaNames(t *testing.T) {
+	expected := map[string]any{"embargo": "2024-03-01T10:00:00.000000000Z", "day": "2024-03-01", "clock": "10:00:00.000000", "shift": -3600.0}
+	require.Equal(t, expected, readWriterFile(t, "", "datafusion_seconds.parquet"))
+	require.Equal(t, map[string]any{"safe": true, "flags": []any{true}}, readWriterFile(t, "", "pyarrow_bool8.parquet"))
+}

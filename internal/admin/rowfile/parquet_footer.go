@@ -59,17 +59,22 @@ var (
 		}
 		return attributes.FormatTime(instant)
 	})
-	intervalType = newConvertedType("INTERVAL", &arrow.FixedSizeBinaryType{ByteWidth: 12}, func(storage arrow.Array, index int) (any, error) {
+	// The format makes the milliseconds of an interval unsigned, but arrow-rs stores the signed ones of Arrow's day-time interval.
+	intervalType, signedIntervalType = newIntervalType[uint32](), newIntervalType[int32]()
+)
+
+func newIntervalType[Milliseconds int32 | uint32]() *convertedType {
+	return newConvertedType("INTERVAL", &arrow.FixedSizeBinaryType{ByteWidth: 12}, func(storage arrow.Array, index int) (any, error) {
 		var interval struct {
 			Months, Days int32
-			Milliseconds uint32
+			Milliseconds Milliseconds
 		}
 		if _, err := binary.Decode(storage.(*array.FixedSizeBinary).Value(index), binary.LittleEndian, &interval); err != nil {
 			return nil, err
 		}
 		return convertInterval(interval.Months, interval.Days, time.Duration(interval.Milliseconds)*time.Millisecond)
 	})
-)
+}
 
 // parquetFooter is a file's metadata, with the column types that the library misreads or refuses replaced by their storage.
 type parquetFooter struct {
@@ -196,7 +201,7 @@ func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) err
 		return err
 	}
 	for leafIndex, leaf := range manifest.ColIndexToField {
-		if converted, exists := f.convertedTypesByLeaf[leafIndex]; exists {
+		if converted, exists := f.convertedTypesByLeaf[leafIndex]; exists && leaf.Field.Type != signedIntervalType {
 			leaf.Field.Type = converted
 		} else if duration, isDuration := leaf.Field.Type.(*arrow.DurationType); isDuration {
 			leaf.Field.Type = newConvertedType("duration", arrow.PrimitiveTypes.Int64, func(storage arrow.Array, index int) (any, error) {
@@ -238,24 +243,50 @@ func replaceFixedSizeLists(field pqarrow.SchemaField) (hasConvertedType bool) {
 	return hasConvertedType
 }
 
-// restoreOriginType applies the types of the stored Arrow schema that the library ignores: a UUID of an older writer,
-// and the durations of a dictionary or list view.
+// restoreOriginType applies the types of the stored Arrow schema that the library ignores. A column with a Parquet annotation of
+// its own keeps that: PyArrow stores a timestamp in seconds as milliseconds, whereas arrow-rs stores it as a plain integer.
 func restoreOriginType(current, origin arrow.DataType) arrow.DataType {
+	isInt32, isInt64 := current.ID() == arrow.INT32, current.ID() == arrow.INT64
 	switch origin := origin.(type) {
+	case *arrow.DictionaryType:
+		return restoreOriginType(current, origin.ValueType)
 	case *extensions.UUIDType:
 		if current.ID() == arrow.FIXED_SIZE_BINARY {
 			return origin
 		}
+	case *extensions.Bool8Type:
+		if current.ID() == arrow.INT8 {
+			return newIntegerType("bool8", arrow.PrimitiveTypes.Int32, func(value int32) (any, error) { return value != 0, nil })
+		}
 	case *arrow.DurationType:
-		if current.ID() == arrow.INT64 {
+		if isInt64 {
 			return origin
 		}
-	case *arrow.DictionaryType:
-		if current.ID() == arrow.INT64 && origin.ValueType.ID() == arrow.DURATION {
-			return origin.ValueType
+	case *arrow.TimestampType:
+		if isInt64 {
+			return newIntegerType("timestamp", current, func(count int64) (any, error) { return formatTimestamp(count, origin.Unit) })
+		}
+	case *arrow.Date64Type:
+		if isInt64 {
+			return newIntegerType("date64", current, func(count int64) (any, error) { return formatDate(time.UnixMilli(count)) })
+		}
+	case *arrow.Time32Type:
+		if isInt32 {
+			return newIntegerType("time32", current, func(count int32) (any, error) { return formatTimeOfDay(int64(count), origin.Unit) })
+		}
+	case *arrow.DayTimeIntervalType:
+		if arrow.TypeEqual(current, signedIntervalType.StorageType()) {
+			return signedIntervalType
 		}
 	}
 	return current
+}
+
+// newIntegerType converts the values of a column whose type is storage, which must hold an Integer.
+func newIntegerType[Integer int32 | int64](name string, storage arrow.DataType, convert func(Integer) (any, error)) *convertedType {
+	return newConvertedType(name, storage, func(column arrow.Array, index int) (any, error) {
+		return convert(column.(interface{ Value(int) Integer }).Value(index))
+	})
 }
 
 // The library exports the fields of its Thrift messages, but not their types. These functions infer them.

@@ -58,6 +58,7 @@ func readParquet(source inputFile, options ReadOptions, handleRow func(Row) erro
 		switch {
 		case err == nil:
 			readRowCount += batch.NumRows()
+			err = repairListColumns(batch)
 		case err != io.EOF: //nolint:errorlint // The library wraps io.EOF to report a truncated file.
 			err = fmt.Errorf("%w; the file is corrupt, or uses an unsupported form of one of its encodings %s; in that case rewrite it with %s", err, encodings, duckDBRewriteCommand)
 		case readRowCount != footer.NumRows:
