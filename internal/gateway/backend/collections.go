@@ -46,6 +46,8 @@ type Collection struct {
 	ServedPositions []atomic.Uint64
 	// HasVersions is set once the gateway has learned that rows have versions, which later writes must read and keep.
 	HasVersions atomic.Bool
+	// observedEpoch belongs to ListPredecessors.
+	observedEpoch atomic.Pointer[observedEpoch]
 	// RowEstimate and Routes belong to package fanout.
 	RowEstimate atomic.Int64
 	Routes      atomic.Value

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/writestate"
@@ -50,7 +51,10 @@ func (c *CollectionCache) CheckNotRetired(name string, target *Collection, hasEx
 	case state.ResolveName(name).GetId() != schema.Id:
 		return apierror.New(codes.NotFound, "alias %q no longer names collection %q with ID %s, which is retired; "+
 			"start again without its cursor and expected_id", name, schema.Name, target.formattedID)
-	case name == schema.Name && (stored.WasRetired || state.Collections[stored.PeerId] != nil || len(state.ListAliases(schema.Id)) > 0):
+	}
+	// A recovery gives the successor another ID.
+	isSuccessorLocal := stored.Peer != schema.Name && state.CollectionsByName[stored.Peer] != nil
+	if name == schema.Name && (stored.WasRetired || isSuccessorLocal || len(state.ListAliases(schema.Id)) > 0) {
 		return nil
 	}
 	return NewRetiredError(target)
@@ -64,6 +68,33 @@ func (c *CollectionCache) IsSuperseded(target *Collection) bool {
 // NewRetiredError returns the error of a read that only the successor of target can answer.
 func NewRetiredError(target *Collection) error {
 	return apierror.New(codes.FailedPrecondition, "collection %q is retired, and lacks the writes of its successor, which its description names", target.Schema.Name)
+}
+
+// observedEpoch is the time at which this gateway first saw a predecessor with epoch, which is after the switch that retired it.
+type observedEpoch struct {
+	epoch uint64
+	time  time.Time
+}
+
+// ListPredecessors returns the predecessors of target in this cluster, oldest first, and those of them that may have committed a write
+// within limits.RetryWindow.
+func (c *CollectionCache) ListPredecessors(target *Collection) (all, recent []*Collection) {
+	state := c.catalog.GetState()
+	for _, id := range state.WriteStates[target.Schema.Id].GetPredecessorIds() {
+		if state.Collections[id] == nil || state.IsDropped(id) {
+			continue
+		}
+		predecessor, epoch := c.GetState(state.Collections[id]), state.WriteStates[id].GetEpoch()
+		observed := predecessor.observedEpoch.Load()
+		if observed == nil || observed.epoch != epoch {
+			observed = &observedEpoch{epoch, time.Now()}
+			predecessor.observedEpoch.Store(observed)
+		}
+		if all = append(all, predecessor); time.Since(observed.time) < limits.RetryWindow {
+			recent = append(recent, predecessor)
+		}
+	}
+	return all, recent
 }
 
 // IsWritable reports whether the catalog expects the logs of target to accept the writes of clients.

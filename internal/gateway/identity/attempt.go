@@ -22,6 +22,9 @@ type Request interface {
 	GetWriteTicket() *veclogv1.WriteTicket
 }
 
+// minReplacedTransitTime is below the time between the start of a mirror and its switch.
+const minReplacedTransitTime = 500 * time.Millisecond
+
 // Attempt is the validated identity and age of one request.
 type Attempt struct {
 	// HasExpectedID means that no attempt of the write can reach a successor of its collection.
@@ -100,13 +103,15 @@ func (t *Tracker) IssueTicket() *veclogv1.WriteTicket {
 	return &veclogv1.WriteTicket{Value: ticket.Encode(t.cluster.Clocks.ReadClocks())}
 }
 
-// ReplaceExpiredTicket adds a new ticket to err, which may be nil, if only its ticket has made attempt too old.
-func (t *Tracker) ReplaceExpiredTicket(attempt *Attempt, err error) error {
+// ReplaceExpiredTicket adds a new ticket to err, which may be nil, if only its ticket has made attempt too old. mayFollowMirror means that
+// a mirror may have replaced the collection's rows. The logs then also refuse a write whose ticket makes it older than that mirror.
+func (t *Tracker) ReplaceExpiredTicket(attempt *Attempt, err error, mayFollowMirror bool) error {
 	if err == nil || !attempt.hasTicket {
 		return err
 	}
 	failure, age := apierror.Convert(err), attempt.retryAge+attempt.transitTime+clock.Now().Sub(attempt.ReceiptTime)
-	if failure.Code == codes.FailedPrecondition && attempt.retryAge < limits.MaxRetryAge && age >= limits.MaxRetryAge {
+	mayBeExpired := age >= limits.MaxRetryAge || attempt.transitTime >= minReplacedTransitTime && mayFollowMirror
+	if failure.Code == codes.FailedPrecondition && attempt.retryAge < limits.MaxRetryAge && mayBeExpired {
 		failure.WriteTicket = t.IssueTicket()
 		failure.Message = "write_ticket has expired, or the nodes that dated it have restarted: " + failure.Message
 	}

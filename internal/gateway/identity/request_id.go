@@ -44,6 +44,12 @@ func (t *Tracker) BindRequestID(ctx context.Context, target *backend.Collection,
 	}
 }
 
+// BindInheritedRequestID binds the request_id of a call that has committed in a predecessor of target to no request. Until that
+// binding expires, target therefore refuses a resend instead of writing it. After a failure only the predecessor knows the ID.
+func (t *Tracker) BindInheritedRequestID(ctx context.Context, target *backend.Collection, attempt *Attempt) {
+	_ = t.BindRequestID(ctx, target, attempt, record.WriteHeader{}, false)
+}
+
 // convertControlError returns the public error for a control write about subject that shardIndex has not acknowledged.
 func convertControlError(target *backend.Collection, attempt *Attempt, subject string, shardIndex uint32, failure *logclient.AppendError) error {
 	switch {

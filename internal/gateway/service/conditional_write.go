@@ -95,7 +95,7 @@ func (w *Writer) startConditionalWrite(target *backend.Collection, request Write
 	return w.executor.Start(target, parsed, header, attempt.ReceiptTime, &reservation, func(outcome conditional.Outcome, err error) {
 		response, err := w.finishConditionalWrite(prepared, outcome, err)
 		reservation.Release()
-		onDone(response, w.identities.ReplaceExpiredTicket(&prepared.attempt, err))
+		onDone(response, w.replaceExpiredTicket(target, &prepared.attempt, err))
 	}), nil
 }
 

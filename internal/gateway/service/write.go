@@ -98,9 +98,9 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest, atte
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
 	w.Collections.WaitForFence(ctx, target)
-	write := w.writeUnconditionally
-	if dependsOnStoredRows(request, target) {
-		write = w.writeConditionally
+	write := w.writeToTarget
+	if request.GetRequestId() != "" && target.ScopeError == nil {
+		write = w.writeToSuccessor
 	}
 	response, err := write(ctx, target, request, attempt)
 	if err == nil {
@@ -112,8 +112,15 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest, atte
 	case target.ScopeError != nil:
 		return nil, denyUnrecordedWrite(target, request, err)
 	default:
-		return nil, w.explainFence(request, target, w.identities.ReplaceExpiredTicket(attempt, err))
+		return nil, w.explainFence(request, target, w.replaceExpiredTicket(target, attempt, err))
 	}
+}
+
+func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, request WriteRequest, attempt *identity.Attempt) (*veclogv1.WriteResponse, error) {
+	if dependsOnStoredRows(request, target) {
+		return w.writeConditionally(ctx, target, request, attempt)
+	}
+	return w.writeUnconditionally(ctx, target, request, attempt)
 }
 
 func (w *Writer) writeUnconditionally(ctx context.Context, target *backend.Collection, request WriteRequest, attempt *identity.Attempt) (*veclogv1.WriteResponse, error) {
@@ -170,7 +177,11 @@ func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reserva
 
 func (w *Writer) finishStartedWrite(prepared *preparedWrite, results []logclient.AppendResult) (*veclogv1.WriteResponse, error) {
 	response, err := w.finishWrite(prepared, results)
-	return response, w.identities.ReplaceExpiredTicket(&prepared.attempt, err)
+	return response, w.replaceExpiredTicket(prepared.target, &prepared.attempt, err)
+}
+
+func (w *Writer) replaceExpiredTicket(target *backend.Collection, attempt *identity.Attempt, err error) error {
+	return w.identities.ReplaceExpiredTicket(attempt, err, err != nil && w.Catalog.GetState().WriteStates[target.Schema.Id] != nil)
 }
 
 // prepareWrite does everything that precedes the append, without blocking.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
@@ -60,6 +61,11 @@ func (s *AppendStream) RouteRequest(request *logpb.AppendRequest, addTask func(A
 	}
 	c := s.host.Catalog.GetCollection(request.CollectionId)
 	writeID, size, deadline := request.FirstWriteId, 0, s.host.Now().Add(limits.MaxAppendQueueTime)
+	ageTime := s.host.Now()
+	if sendTime := request.SendTime; sendTime != nil {
+		// The caller refuses a request with a reading of another clock.
+		ageTime = ageTime.Add(time.Duration(sendTime.TimeNs) - clock.ReadProcessClock().Time)
+	}
 	for index, shardIndex := range request.Shards {
 		decoded, err := record.Decode(request.Records[index])
 		if err != nil {
@@ -70,7 +76,7 @@ func (s *AppendStream) RouteRequest(request *logpb.AppendRequest, addTask func(A
 		} else if err := decoded.CheckVectors(int(c.schema.Dimension), vectortype.Type(c.schema.VectorType)); err != nil {
 			return status.Errorf(codes.InvalidArgument, "record %d has %v", index, err)
 		} else {
-			addTask(AppendTask{group: g, stream: s, firstWriteID: writeID, shardIndex: shardIndex, record: decoded, deadline: deadline})
+			addTask(AppendTask{group: g, stream: s, firstWriteID: writeID, shardIndex: shardIndex, record: decoded, ageTime: ageTime, deadline: deadline})
 		}
 		writeID, size = writeID+uint64(decoded.WriteCount()), size+len(decoded.Bytes())
 	}

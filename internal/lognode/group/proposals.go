@@ -61,8 +61,8 @@ type AppendTask struct {
 	firstWriteID uint64
 	shardIndex   uint32
 	record       record.Record
-	// deadline is the last time at which the retry ages of the record are valid.
-	deadline time.Time
+	// The retry ages of the record were measured at ageTime or later, and are valid until deadline.
+	ageTime, deadline time.Time
 }
 
 // GetWorker returns the worker that must call Run.
@@ -161,6 +161,10 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 		}
 		if header.Kind == record.RowWrite && !l.fence.AdmitsProducer(header.Producer) {
 			task.stream.failWrites(sender.writeID, 1, failureFenced)
+			continue
+		}
+		if g.state.precedesReplacement(&header, task.ageTime) {
+			task.stream.failWrites(sender.writeID, 1, failureReplaced)
 			continue
 		}
 		if s.requiresVersions(&header, rowCount, condition) {

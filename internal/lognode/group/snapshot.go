@@ -42,6 +42,7 @@ func (m *stateMachine) encodeState(at *sparseIndexEntry, isServing bool) ([]byte
 	state := &peerpb.GroupState{FormatVersion: snapshotFormatVersion, Membership: at.membership, LogTimeMs: m.getLogTime().Milliseconds()}
 	if m.fence.Epoch != 0 {
 		state.FenceEpoch, state.FenceWriter = m.fence.Epoch, m.fence.Writer[:]
+		state.ReplacementLogTimeMs = m.replacementTime.Milliseconds()
 	}
 	for slot, s := range m.shards {
 		maxPosition := uint64(math.MaxUint64)
@@ -81,6 +82,7 @@ func (m *stateMachine) restore(state *peerpb.GroupState, index uint64) (err erro
 	}
 	m.appliedIndex, m.fence = index, record.Fence{Epoch: state.FenceEpoch}
 	copy(m.fence.Writer[:], state.FenceWriter)
+	m.replacementTime = time.Duration(state.ReplacementLogTimeMs) * time.Millisecond
 	m.publishedFence.Store(new(m.fence))
 	m.clock = logClock{logTime: time.Duration(state.LogTimeMs) * time.Millisecond, observedAt: m.worker.now}
 	m.membership = state.Membership

@@ -31,6 +31,8 @@ type stateMachine struct {
 	clock      logClock
 	// fence is committed, and can be newer than appliedIndex.
 	fence record.Fence
+	// replacementTime is the log time at which a mirror last began to replace the rows of the demoted collection, or 0.
+	replacementTime time.Duration
 	// publishedFence is a copy of fence for other goroutines. Nil stands for the zero value.
 	publishedFence atomic.Pointer[record.Fence]
 	// sparseIndex is never empty. Its first entry is at the index through which the log is truncated.
@@ -131,7 +133,7 @@ func (m *stateMachine) applyRecord(r *logentry.Record, logTime time.Duration, is
 			if header.Kind == record.Renewal {
 				s.retries.CommitRenewal(&header, r.GetCondition(index), logTime)
 			} else if header.Kind == record.WriteFence {
-				m.applyFence(header.GetFence())
+				m.applyFence(header.GetFence(), logTime)
 			} else if position += uint64(rowCount); rowCount == 0 {
 				m.applyEmptyWrite(s, &header, logTime)
 			} else {
