@@ -96,10 +96,7 @@ func TestMirrorThatStartsDuringASwitchWaitsForItsFailure(t *testing.T) {
 	c := harness.StartCluster(t, smallClusterConfig)
 	createMirrorSource(t, c.Client, "source")
 	proxy := startCallGate(t, c)
-	proxy.holdNextCall(func(request any) bool {
-		commit, isCommit := request.(*veclogv1.CompleteSwitchRequest)
-		return isCommit && !commit.ValidateOnly
-	})
+	proxy.holdNextCall(isSwitchCommit)
 	switching := startMirrorAt(t, proxy.address, "source", "target", "--switch-alias", "photos", "--fence-timeout", "10s")
 	harness.WaitUntil(t, "the switch reaches its commit or its timeout", func() bool { return len(proxy.held) > 0 || switching.hasExited() })
 	follower := startMirror(t, c, "source", "target")

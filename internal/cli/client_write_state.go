@@ -15,7 +15,7 @@ func newPromoteCollectionCommand() *cobra.Command {
 		Long: "Make a standby or a fenced collection accept writes. A standby's mirror then stops with an error, and writes nothing more.\n" +
 			"On the source of an interrupted `veclog mirror --switch-alias`, it cancels the switch.",
 	}
-	force := command.Flags().Bool("force", false, "also promote a retired collection, which lacks the writes of its successor")
+	force := command.Flags().Bool("force", false, "also promote a retired collection, which lacks the writes of its successor; demote that one first")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
 		state, err := c.PromoteCollection(ctx, arguments[0], *force)
 		if err != nil {
@@ -49,6 +49,9 @@ func formatWriteState(name string, state client.WriteState) string {
 		description = fmt.Sprintf("a standby of %s (ID %s)", state.Peer, state.PeerID)
 	default:
 		description = fmt.Sprintf("%s, and its successor is %s (ID %s)", state.Mode, state.Peer, state.PeerID)
+	}
+	if state.IsMirrorStopped {
+		description += ". Its mirror has stopped"
 	}
 	if state.IsPending {
 		description += ". That change is running or has failed; if it has failed, repeat its command"

@@ -38,7 +38,7 @@ func (f *mirrorFlags) register(flags *pflag.FlagSet) {
 	flags.StringToStringVar(&schema.AttributeTypes, "attribute-types", nil, "declared attributes of a new target, as comma-separated `name=type` (default: the source's)")
 	flags.IntVar(&f.config.PartCount, "parallel", mirror.DefaultPartCount, "number of parallel readers, at most the source's shard count; a checkpoint keeps its number")
 	flags.BoolVar(&f.config.UntilCaughtUp, "until-caught-up", false, "exit once the target has every write that was acknowledged before the start")
-	flags.StringVar(&f.config.SwitchAlias, "switch-alias", "", "once caught up, stop the source's writes, copy the last of them, promote the target, point this `alias` to it, and exit")
+	flags.StringVar(&f.config.SwitchAlias, "switch-alias", "", "once caught up, stop the source's writes, copy the last of them, promote the target, point this `alias` and the source's others to it, and exit")
 	flags.DurationVar(&f.config.FenceTimeout, "fence-timeout", mirror.DefaultFenceTimeout, "cancel a switch that has stopped the source's writes for this long")
 	flags.StringVar(&f.metricsAddress, "metrics-address", "", "serve Prometheus metrics at /metrics on this `host:port`")
 	flags.BoolVar(&f.output.useJSON, "json", false, "print the result as one line of JSON")
@@ -110,7 +110,7 @@ func runMirror(ctx context.Context, config mirror.Config, metricsAddress string,
 	result := map[string]any{"copied_count": copiedCount, "switched_alias": config.SwitchAlias}
 	switch {
 	case err == nil && config.SwitchAlias != "":
-		return output.printMessage(result, "Copied %d changes, and switched %s to %s. The source is retired; drop it when you no longer need it.",
+		return output.printMessage(result, "Copied %d changes, and switched %s to %s. The source is retired; drop it after 5 minutes, for which it recognizes resent writes.",
 			copiedCount, config.SwitchAlias, config.TargetSchema.Name)
 	case err == nil:
 		return output.printMessage(result, "Copied %d changes. %s has caught up, and stays a standby until `veclog collection promote`.", copiedCount, config.TargetSchema.Name)

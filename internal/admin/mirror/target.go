@@ -138,6 +138,18 @@ func (s *session) claimTarget(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("claim the target: %w", err)
 	}
-	s.target.WriteState = state
+	if s.target.WriteState = state; target.State.Epoch == 0 {
+		return s.confirmTargetIsEmpty(ctx)
+	}
 	return nil
+}
+
+// confirmTargetIsEmpty reopens a target that has accepted a client's write between its count and its claim.
+func (s *session) confirmTargetIsEmpty(ctx context.Context) error {
+	counted, err := s.mirror.countTargetRows(ctx, s.target)
+	if err != nil || counted.RowCount == 0 {
+		return err
+	}
+	_, err = setWriteState(ctx, s.mirror.target, s.target, &veclogv1.SetWriteStateRequest{Mode: string(client.Writable)})
+	return errors.Join(fmt.Errorf("target %q has received rows from a client; %s", s.target.Name, writestate.DemotionRemedy), err)
 }

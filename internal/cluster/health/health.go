@@ -64,6 +64,8 @@ type Collection struct {
 	HistoryConflict string
 	// UnfinishedSwitch is empty, or describes a change of the write state during which the collection refuses writes.
 	UnfinishedSwitch string
+	// StoppedMirrorSource is empty, or names the source of a standby whose mirror has stopped.
+	StoppedMirrorSource string
 	// IsNew means that the collection appeared within GetCreationGracePeriod.
 	IsNew bool
 	// Index is nil if the collection has none.
@@ -149,6 +151,7 @@ func Diagnose(observations Observations) (problems []Problem, verdicts map[strin
 	d.addFenceImpacts()
 	d.addDrainImpacts()
 	d.addDropImpacts()
+	d.addMirrorImpacts()
 
 	for _, f := range d.findings {
 		problems = append(problems, f.buildProblem())

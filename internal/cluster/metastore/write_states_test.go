@@ -58,3 +58,22 @@ func TestRecoveredStandbyStaysAStandby(t *testing.T) {
 	expected := &metapb.WriteState{Mode: metapb.WriteState_MODE_STANDBY, Epoch: states[replacement.Id].GetEpoch(), Peer: "source", PeerId: 1, IsPending: true}
 	require.True(t, expected.EqualVT(states[replacement.Id]), "%v", states[replacement.Id])
 }
+
+func TestRecoveredSourceStaysRetired(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	corrupted := createCollection(t, server, "source")
+	_, err := server.Catalog.SetWriteState(t.Context(), metastore.WriteStateChange{
+		CollectionID: corrupted.Id,
+		Transition: func(*metastore.CatalogState, writestate.Collection) (*metapb.WriteState, error) {
+			return &metapb.WriteState{Mode: writestate.Retired, Peer: "successor", PeerId: 1}, nil
+		},
+	})
+	require.NoError(t, err)
+	replacement := corrupted.CloneVT()
+	replacement.Id = metastore.NewCollectionID()
+	require.NoError(t, server.Store.FenceCollection(t.Context(), corrupted, replacement.Id))
+	require.NoError(t, metastore.SnapshotStore{Catalog: server.Catalog}.ReplaceCollection(t.Context(), corrupted, replacement))
+	recovered := server.Catalog.GetState().GetCopy(replacement.Id)
+	require.True(t, recovered.HasPeer(writestate.Retired, 1) && recovered.State.IsPending, "%v", recovered.State)
+}

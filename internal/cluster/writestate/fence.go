@@ -39,7 +39,7 @@ func RecoverFromFence(stored *metapb.WriteState, fence record.Fence) *metapb.Wri
 		next.Mode = Writable
 	case fence.Writer.IsMirror():
 		// The fence does not name the mirror's source. If that has changed, keeping the stored one only costs another demotion.
-		if next.MirrorProducerId, next.PredecessorIds = fence.Writer[:], nil; stored.GetMode() == Standby {
+		if next.MirrorProducerId = fence.Writer[:]; stored.GetMode() == Standby {
 			next.PeerId = stored.PeerId
 		}
 	case prefix == fencedPrefix:
@@ -48,6 +48,9 @@ func RecoverFromFence(stored *metapb.WriteState, fence record.Fence) *metapb.Wri
 		next.Mode, next.PeerId, next.IsSwitching = Retired, successorID, true
 	default:
 		next.WasRetired = IsSuperseded(stored)
+	}
+	if next.Mode == Standby {
+		next.PredecessorIds = nil
 	}
 	if next.PeerId == stored.GetPeerId() {
 		next.Peer = stored.GetPeer()

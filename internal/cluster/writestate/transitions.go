@@ -95,14 +95,16 @@ func Promote(c Collection, isForced bool) (*metapb.WriteState, error) {
 		return nil, fmt.Errorf("collection %q is retired, and lacks any write that its successor has accepted; complete the switch by running "+
 			"`veclog mirror --switch-alias` again, or demote the successor and then set force", c.Name)
 	}
+	if IsSuperseded(c.State) {
+		return &metapb.WriteState{Mode: Writable}, nil
+	}
 	return c.newState(Writable), nil
 }
 
-// Demote stops the writes of c, and lets the mirror of any writable source replace its rows.
+// Demote stops the writes of c, and lets the mirror of any writable source replace its rows. Like a forced promotion, it ends c's
+// role as a successor, because a predecessor can become writable again and its standbys must then not follow c.
 func Demote(c Collection) *metapb.WriteState {
-	next := c.newState(Standby)
-	next.WasRetired = IsSuperseded(c.State)
-	return next
+	return &metapb.WriteState{Mode: Standby, WasRetired: IsSuperseded(c.State)}
 }
 
 // Mirror describes the mirror that makes a Claim.

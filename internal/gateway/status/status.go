@@ -63,6 +63,9 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 		observed := health.Collection{Name: name, IsFenced: state.Fenced[id], IsNew: time.Since(state.DiscoveryTimes[id]) < gracePeriod}
 		observed.HistoryConflict = state.GetHistoryConflict(id)
 		observed.UnfinishedSwitch = backend.DescribeUnfinishedSwitch(state, id)
+		if stored := state.WriteStates[id]; stored.GetIsMirrorStopped() {
+			observed.StoppedMirrorSource = stored.Peer
+		}
 		if index := state.Indexes[id]; index != nil {
 			observed.Index = SummarizeIndex(index, listIndexStatuses(id, shardsByCollection[id], nodes))
 			recallmeter.SetRecall(observed.Index, id, index, tallies)

@@ -7,6 +7,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/writestate"
 	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
@@ -15,13 +16,15 @@ var (
 	nodeLiveMetric = prometheus.NewDesc("veclog_cluster_node_live", "1 if a node that is not drained has a lease.", []string{"node", "role"}, nil)
 	movesMetric    = prometheus.NewDesc("veclog_cluster_moves", "Replicas that are being moved.", []string{"role"}, nil)
 	unplacedMetric = prometheus.NewDesc("veclog_cluster_unplaced_collections", "Collections that wait for enough log nodes.", nil, nil)
+	stoppedMetric  = prometheus.NewDesc("veclog_cluster_mirror_stopped", "1 if the mirror of a standby has copied nothing for 30 s, or has left a switch unfinished.",
+		[]string{"collection"}, nil)
 )
 
 // catalogCollector derives cluster-wide gauges from the catalog at each scrape.
 type catalogCollector struct{ runtime *node.Runtime }
 
 func (catalogCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{activeMetric, nodeLiveMetric, movesMetric, unplacedMetric} {
+	for _, description := range []*prometheus.Desc{activeMetric, nodeLiveMetric, movesMetric, unplacedMetric, stoppedMetric} {
 		descriptions <- description
 	}
 }
@@ -36,6 +39,11 @@ func (c catalogCollector) Collect(metrics chan<- prometheus.Metric) {
 	for name, record := range state.Nodes {
 		if !state.Draining[name] {
 			sendGauge(nodeLiveMetric, convertBool(state.LiveNodes[name]), name, record.Role)
+		}
+	}
+	for name, collection := range state.CollectionsByName {
+		if stored := state.WriteStates[collection.Id]; stored.GetPeerId() != 0 {
+			sendGauge(stoppedMetric, convertBool(stored.IsMirrorStopped || stored.Mode == writestate.Retired && stored.IsSwitching), name)
 		}
 	}
 	var logTotal, queryTotal int

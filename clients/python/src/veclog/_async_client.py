@@ -20,7 +20,7 @@ from ._attributes import decode_attributes
 from ._changes import ChangeOptions, ChangePage, build_changes_request, decode_changes
 from ._conversion import decode_write_state
 from ._count import decode_count_result
-from ._errors import InvalidArgumentError, NotFoundError, VeclogError, convert_encoding_errors
+from ._errors import ConflictError, InvalidArgumentError, NotFoundError, VeclogError, convert_encoding_errors
 from ._integers import IntegerDeclarations, convert_integers
 from ._scan import ScanResult, concatenate_pages, decode_page
 from ._scheduler import MAX_INLINE_ROW_COUNT, AsyncioScheduler, Scheduler
@@ -253,13 +253,26 @@ class AsyncClient:
 
     async def promote_collection(self, name: str, *, force: bool = False) -> WriteState:
         """Make a standby or fenced collection writable, which stops its mirror. A retired one needs `force`."""
-        request = api.SetWriteStateRequest(collection=name, mode="writable", force=force)
-        return decode_write_state(await self._change_catalog("SetWriteState", request, api.WriteState))
+        return await self._replace_write_state(api.SetWriteStateRequest(collection=name, mode="writable", force=force))
 
     async def demote_collection(self, name: str) -> WriteState:
         """Make a collection a standby. It refuses all writes, and the next mirror into it replaces its rows."""
-        request = api.SetWriteStateRequest(collection=name, mode="standby")
-        return decode_write_state(await self._change_catalog("SetWriteState", request, api.WriteState))
+        return await self._replace_write_state(api.SetWriteStateRequest(collection=name, mode="standby"))
+
+    async def _replace_write_state(self, request: api.SetWriteStateRequest) -> WriteState:
+        """Send request with the current ID and epoch, so that a late attempt changes no later collection or state."""
+        current = await self.describe_collection(request.collection)
+        request.expected_id = current.id
+        while True:
+            previous = current.write_state
+            request.expected_epoch = previous.epoch
+            try:
+                return decode_write_state(await self._change_catalog("SetWriteState", request, api.WriteState))
+            except ConflictError:
+                # The restart of a standby's mirror changes only the epoch, and must not make a failover fail.
+                current = await self.describe_collection(request.collection)
+                if current.write_state.epoch == previous.epoch or current.write_state.mode != previous.mode:
+                    raise
 
     async def set_alias(self, alias: str, collection: str) -> Alias:
         """Create an alias or switch it to another collection. Calls that start after it returns use that collection."""
