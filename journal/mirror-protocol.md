@@ -41,6 +41,8 @@ The feed had to become exact for this: it returned a tombstone that a later one 
 
 ## The switch
 
+**Superseded** by [write-state-machine](write-state-machine.md).
+
 The steps are: fence the source, copy up to a strong read, retire the source, and promote the target with the alias in one transaction.
 The retirement is the commit point. It is a compare-and-swap on the fence's epoch, so a paused mirror cannot switch after the operator has reopened the source.
 One transaction for all of it would have been shorter, but works only within a cluster.

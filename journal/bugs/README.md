@@ -392,3 +392,12 @@ The [journal](../README.md) has the design decisions.
 | [mean-length-of-superseded-rows](mean-length-of-superseded-rows.md) | BM25 used the lengths of superseded rows | Fixed |
 | [facet-ties-of-dates](facet-ties-of-dates.md) | Tied facet values that resembled dates came last | Fixed |
 | [declared-strings-sort-as-times](declared-strings-sort-as-times.md) | An attribute declared as a string sorted by times | Fixed |
+| [mirror-empties-only-copy](mirror-empties-only-copy.md) | A mirror emptied the only good copy | Fixed |
+| [write-state-changed-late](write-state-changed-late.md) | A switch, a recovery or a late call left two writable copies, or none | Fixed |
+| [switch-without-flush](switch-without-flush.md) | A switch lost rows that a flush had confirmed | Fixed |
+| [write-repeated-across-switch](write-repeated-across-switch.md) | A resent or late write applied again across a switch | Partly fixed; open between clusters |
+| [retired-collection-answers](retired-collection-answers.md) | A retired collection answered as if it were current | Fixed |
+| [standby-with-other-settings](standby-with-other-settings.md) | A standby had another metric or outdated indexes | Fixed |
+| [switch-strands-writes](switch-strands-writes.md) | Writes stayed refused after a switch, and nothing reported a stopped mirror | Fixed |
+| [failback-with-alias](failback-with-alias.md) | The manual's failback and change of model failed | Fixed |
+| [switch-alias-escapes-scope](switch-alias-escapes-scope.md) | A scoped key gave itself a lasting alias | Fixed |
