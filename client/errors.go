@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/format/changecursor"
 )
 
 // These errors classify an *Error by its Code, for use with errors.Is. An *Error also matches
@@ -26,6 +27,9 @@ var (
 	ErrAccessDenied    = errors.New("access denied")
 	// ErrCursorExpired means that a cursor of Changes may have missed a delete, or belongs to another collection.
 	ErrCursorExpired = errors.New("cursor expired")
+	// ErrCursorHistoryChanged is the ErrCursorExpired of a collection that has lost writes which the cursor has passed, as after a return
+	// of its cluster to old disks. The consumer may then have the only copy of those writes.
+	ErrCursorHistoryChanged = fmt.Errorf("%w: the collection has returned to an earlier state", ErrCursorExpired)
 )
 
 var errorsByCode = map[codes.Code]error{
@@ -61,6 +65,8 @@ type Error struct {
 	newTicket []byte
 	// isFenceMissing means that the attempt has made every row durable.
 	isFenceMissing bool
+	// reason is that of the google.rpc.ErrorInfo, or empty.
+	reason string
 }
 
 func (e *Error) Error() string {
@@ -71,7 +77,12 @@ func (e *Error) Error() string {
 }
 
 // Unwrap returns the error that classifies Code, if there is one.
-func (e *Error) Unwrap() error { return errorsByCode[e.Code] }
+func (e *Error) Unwrap() error {
+	if e.reason == changecursor.OtherHistoryReason {
+		return ErrCursorHistoryChanged
+	}
+	return errorsByCode[e.Code]
+}
 
 // GRPCStatus lets status.Code read Code.
 func (e *Error) GRPCStatus() *status.Status { return status.New(e.Code, e.Message) }
@@ -97,6 +108,8 @@ func convertError(err error) *Error {
 			result.RefusedRows = convertIndexes(detail.RefusedRows)
 			result.UnknownRows = convertIndexes(detail.UnknownRows)
 			result.Position, result.isFenceMissing = detail.Position, detail.IsFenceMissing
+		case *errdetails.ErrorInfo:
+			result.reason = detail.Reason
 		case *errdetails.RetryInfo:
 			result.RetryDelay = detail.RetryDelay.AsDuration()
 		}

@@ -64,14 +64,14 @@ func TestRecoveryFromOldVolumesKeepsFlushedAndLaterRows(t *testing.T) {
 			cluster := startSingleShardCluster(t)
 			keys := insertNamedRows(t, cluster.Client, "photos", "early", 2)
 			flushCollection(t, cluster, "photos")
-			cluster.StopNodes()
+			cluster.KillNodes()
 			restoreVolumes := copyVolumes(t, cluster)
 			cluster.StartNodes()
 			for index := range counts.seals {
 				keys = append(keys, insertNamedRows(t, cluster.Client, "photos", fmt.Sprint("flushed", index, "-"), 3)...)
 				flushCollection(t, cluster, "photos")
 			}
-			cluster.StopNodes()
+			cluster.KillNodes()
 			restoreVolumes()
 
 			// Without a flush node, nothing compares the logs with the store.
@@ -140,4 +140,83 @@ func TestLogNodesRefuseAnOldMetaDiskWhoseRevisionHasCaughtUp(t *testing.T) {
 			unflushed.VerifyHistory()
 		})
 	}
+}
+
+// copyCluster is copyVolumes for all nodes and the object store. It restarts the nodes, and so does its result.
+func copyCluster(t *testing.T, cluster *harness.Cluster) (restoreCluster func()) {
+	cluster.KillNodes()
+	storeDirectory, storeCopy := strings.TrimPrefix(cluster.GetObjectStoreURL(), "file://"), t.TempDir()
+	require.NoError(t, os.CopyFS(storeCopy, os.DirFS(storeDirectory)))
+	restoreVolumes := copyVolumes(t, cluster)
+	cluster.StartNodes()
+	return func() {
+		cluster.KillNodes()
+		restoreVolumes()
+		require.NoError(t, os.RemoveAll(storeDirectory))
+		require.NoError(t, os.CopyFS(storeDirectory, os.DirFS(storeCopy)))
+		cluster.StartNodes()
+	}
+}
+
+func TestCursorIsRefusedOnlyIfARollbackHasUndoneItsWrites(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleShardCluster(t)
+	readChanges := func(cursor string) (client.ChangePage, error) {
+		query := client.ChangesQuery{Cursor: cursor}
+		return cluster.NewClient(client.Config{}).Changes(harness.NewContext(t), "photos", query, client.WithStrongConsistency())
+	}
+	insertNamedRows(t, cluster.Client, "photos", "early", 2)
+	early, err := readChanges("")
+	require.NoError(t, err)
+	restoreCluster := copyCluster(t, cluster)
+	insertNamedRows(t, cluster.Client, "photos", "undone", 2)
+	undone, err := readChanges(early.NextCursor)
+	require.NoError(t, err)
+	require.Len(t, undone.Changes, 2)
+
+	restoreCluster()
+	_, err = readChanges(undone.NextCursor)
+	require.ErrorIs(t, err, client.ErrCursorHistoryChanged, "the log is shorter")
+	insertNamedRows(t, cluster.NewClient(client.Config{}), "photos", "later", 3)
+	_, err = readChanges(undone.NextCursor)
+	require.ErrorIs(t, err, client.ErrCursorHistoryChanged, "the log has assigned the positions again")
+	require.ErrorIs(t, err, client.ErrCursorExpired)
+	later, err := readChanges(early.NextCursor)
+	require.NoError(t, err)
+	require.Len(t, later.Changes, 3)
+}
+
+func waitForRowCount(t *testing.T, cluster *harness.Cluster, expected uint64) {
+	t.Helper()
+	harness.WaitUntil(t, fmt.Sprint("the collection has ", expected, " rows"), func() bool {
+		counted, err := cluster.Client.Count(harness.NewContext(t), "photos", client.WithoutSessionPositions())
+		return err == nil && counted.RowCount == expected
+	})
+}
+
+func TestMirrorFollowsNoRollbackSilently(t *testing.T) {
+	t.Parallel()
+	source := startSingleShardCluster(t)
+	target := harness.StartCluster(t, smallClusterConfig)
+	arguments := []string{"photos", "photos", "--target-address", joinAddresses(target)}
+	insertNamedRows(t, source.Client, "photos", "early", 2)
+	restoreSource := copyCluster(t, source)
+	mirror := startMirror(t, source, arguments...)
+	waitForRowCount(t, target, 2)
+
+	restoreTarget := copyCluster(t, target)
+	insertNamedRows(t, source.Client, "photos", "later", 3)
+	waitForRowCount(t, target, 5)
+	restoreTarget()
+	waitForRowCount(t, target, 5)
+
+	restoreSource()
+	require.ErrorContains(t, mirror.waitForExit(), "has returned to an earlier state")
+	insertNamedRows(t, source.NewClient(client.Config{}), "photos", "new", 4)
+	arguments = append(arguments, "--until-caught-up")
+	require.ErrorContains(t, startMirror(t, source, arguments...).waitForExit(), "has returned to an earlier state")
+	waitForRowCount(t, target, 5)
+	runOnFirstGateway(t, target, "collection", "demote", "photos")
+	require.NoError(t, startMirror(t, source, arguments...).waitForExit())
+	waitForRowCount(t, target, 6)
 }

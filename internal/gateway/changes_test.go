@@ -78,8 +78,8 @@ func TestReplicaBehindAnyPositionOfTheCursorIsNotRead(t *testing.T) {
 		cursor := changecursor.New(gateway.GetState().CollectionsByName["feed"].Id, 0, 1, 1)
 		[][]uint64{cursor.Positions, cursor.FirstHeads, cursor.SupersedingHeads}[field][0] = 2
 		_, err := gateway.client.Changes(t.Context(), &veclogv1.ChangesRequest{Collection: "feed", Cursor: cursor.Encode()})
-		require.Equal(t, codes.InvalidArgument, status.Code(err))
-		require.ErrorContains(t, err, "position 2 of shard 0 is past the confirmed head 1")
+		require.Equal(t, codes.OutOfRange, status.Code(err))
+		require.ErrorContains(t, err, "position 2 of shard 0, whose log has since returned to an earlier state")
 	}
 }
 

@@ -82,8 +82,13 @@ func (s *session) readPages(ctx context.Context, index int, pages chan<- timedPa
 	}
 }
 
-// explainReadError returns errSourceReplaced if that is why a read of the source has failed with err, and otherwise err.
+// explainReadError returns errSourceReplaced if that is why a read of the source has failed with err. Its result for a source that has
+// lost writes is no client.ErrCursorExpired, because a new copy would delete what may be the only copy of those writes.
 func (s *session) explainReadError(ctx context.Context, err error) error {
+	if errors.Is(err, client.ErrCursorHistoryChanged) {
+		return fmt.Errorf("source %q has returned to an earlier state, as from old disks, so target %q may have the only copy of later writes; "+
+			"export or promote the target, or run `veclog collection demote %[2]s` to let the next mirror replace its rows", s.source.Name, s.target.Name)
+	}
 	if _, describeErr := s.describeSource(ctx); errors.Is(describeErr, errSourceReplaced) {
 		return describeErr
 	}
@@ -129,6 +134,7 @@ func (s *session) runWrite(ctx context.Context, rowCount int, write func() (clie
 	if rowCount == 0 {
 		return nil
 	}
+	s.positions.raiseBounds(0, uint64(rowCount))
 	// A deposed log leader that lacks this session's fence gives the same error as a later fence, and so does an expired attempt.
 	for range maxRefusalCount {
 		if _, err = retryCall(ctx, s.mirror, "write to the target", write); status.Code(err) != codes.FailedPrecondition {
@@ -139,6 +145,7 @@ func (s *session) runWrite(ctx context.Context, rowCount int, write func() (clie
 		}
 	}
 	if err == nil {
+		s.positions.raiseBounds(uint64(rowCount), 0)
 		s.mirror.copiedCount.Add(uint64(rowCount))
 		s.lastWriteTime.Store(new(time.Now()))
 	}

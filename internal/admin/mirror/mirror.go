@@ -89,7 +89,7 @@ func New(config Config) *Mirror { return &Mirror{config: config, startTime: time
 // GetProgress may be called from any goroutine.
 func (m *Mirror) GetProgress() Progress {
 	progress := Progress{CopiedCount: m.copiedCount.Load()}
-	if s := m.session.Load(); s != nil {
+	if s := m.session.Load(); s != nil && !s.isTargetRolledBack.Load() {
 		var copiedTime time.Time
 		if copiedTime, progress.RemainingCount = s.parts.getProgress(); !copiedTime.IsZero() && s.getExtraKeysPosition() == "" {
 			progress.Lag, progress.HasCaughtUp = time.Since(copiedTime), true
@@ -114,8 +114,8 @@ func (m *Mirror) Run(ctx context.Context) (err error) {
 		switch {
 		case errors.Is(err, errClaimFailed):
 			m.config.Logger.Warn("retrying", "step", "claim the target", "error", err)
-		case errors.Is(err, client.ErrCursorExpired) || errors.Is(err, errSourceReplaced):
-			discardsCheckpoint = errors.Is(err, client.ErrCursorExpired)
+		case errors.Is(err, client.ErrCursorExpired) || errors.Is(err, errTargetRolledBack) || errors.Is(err, errSourceReplaced):
+			discardsCheckpoint = !errors.Is(err, errSourceReplaced)
 			m.config.Logger.Warn("reading the source again", "cause", err)
 		case !isWaiting:
 			return err

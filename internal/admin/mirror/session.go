@@ -42,6 +42,11 @@ type session struct {
 	// writeMutex is held shared during the write of a page, and exclusively while extra keys are checked and deleted.
 	writeMutex        sync.RWMutex
 	extraKeysPosition atomic.Pointer[string]
+	// verificationMutex is held during verifyCheckpoint, which sets checkpoint and isTargetRolledBack.
+	verificationMutex  sync.Mutex
+	positions          positionLedger
+	checkpoint         atomic.Pointer[veclogv1.MirrorCheckpoint]
+	isTargetRolledBack atomic.Bool
 	// settingsMutex is held during copySettings.
 	settingsMutex   sync.Mutex
 	scheduleWarning sync.Once
@@ -144,13 +149,27 @@ func (s *session) loadCheckpoint(ctx context.Context, discardsCheckpoint bool) e
 	s.parts = newPartTable(checkpoint.Cursors)
 	s.extraKeysPosition.Store(&checkpoint.ExtraKeysPosition)
 	s.lastWriteTime.Store(new(time.Now()))
+	if err := s.verifyCheckpoint(ctx); err != nil {
+		return err
+	}
 	_, err = s.copySettings(ctx)
 	return err
 }
 
+// saveCheckpoint stores the last verified checkpoint. It needs no query node of the target, because it also shows that the mirror runs.
 func (s *session) saveCheckpoint(ctx context.Context) error {
-	_, err := s.recordCheckpoint(ctx, &veclogv1.MirrorCheckpoint{Cursors: s.parts.listCursors(), ExtraKeysPosition: s.getExtraKeysPosition()})
+	_, err := s.recordCheckpoint(ctx, s.checkpoint.Load())
 	return err
+}
+
+// saveLastCheckpoint follows the end of the session's tasks.
+func (s *session) saveLastCheckpoint(ctx context.Context) error {
+	verifyCtx, cancelVerification := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout/2)
+	defer cancelVerification()
+	saveCtx, cancelSave := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancelSave()
+	verifyErr := s.verifyCheckpoint(verifyCtx)
+	return cmp.Or(s.saveCheckpoint(saveCtx), verifyErr)
 }
 
 // followSource copies changes until the session has reached the end that the Config names, or has failed.
@@ -167,6 +186,7 @@ func (s *session) followSource(ctx context.Context) error {
 			return err
 		})
 	}
+	repeatCheck(checkpointInterval, func() error { return s.verifyCheckpoint(taskCtx) })
 	repeatCheck(checkpointInterval, func() error { return s.saveCheckpoint(taskCtx) })
 	repeatCheck(checkpointInterval, func() error {
 		source, err := s.describeSource(taskCtx)
@@ -185,12 +205,10 @@ func (s *session) followSource(ctx context.Context) error {
 	tasks.Go(func() error { return s.runToGoal(taskCtx) })
 	err := tasks.Wait()
 	if !errors.Is(err, errSuperseded) {
-		saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-		defer cancel()
-		if saveErr := s.saveCheckpoint(saveCtx); errors.Is(saveErr, errSuperseded) && !errors.Is(err, errGoalReached) {
+		if saveErr := s.saveLastCheckpoint(ctx); errors.Is(saveErr, errSuperseded) && !errors.Is(err, errGoalReached) {
 			// This is the cause of a refused write.
 			return saveErr
-		} else if saveErr != nil {
+		} else if saveErr != nil && !errors.Is(saveErr, errTargetRolledBack) {
 			s.mirror.config.Logger.Warn("the next run will repeat the last changes", "error", saveErr)
 		}
 	}
@@ -215,7 +233,7 @@ func (s *session) runToGoal(ctx context.Context) error {
 	case config.SwitchAlias != "":
 		return cmp.Or(s.prepareSwitch(ctx), errGoalReached)
 	case config.UntilCaughtUp:
-		return errGoalReached
+		return cmp.Or(s.verifyCheckpoint(ctx), errGoalReached)
 	}
 	return nil
 }

@@ -131,6 +131,7 @@ func (s *session) copyUnderFence(ctx context.Context) error {
 	// A flush of the source may have confirmed any of the copied rows.
 	steps.Go(func() error { return s.flushTarget(stepCtx) })
 	steps.Go(func() error { return s.waitForIndexes(stepCtx) })
+	steps.Go(func() error { return s.verifyCheckpoint(stepCtx) })
 	if err := steps.Wait(); err != nil {
 		return err
 	}

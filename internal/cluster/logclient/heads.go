@@ -20,6 +20,9 @@ type HeadsRequest struct {
 	OnHead func(shard uint32, head uint64)
 	// onFence, unless it is nil, is called once per shard with the write fence of its group.
 	onFence func(shard uint32, fence *logpb.WriteFence)
+	// onBranches is called after OnHead with the branch IDs of the shard's branchPositions, if its leader reports those.
+	branchPositions map[uint32][]uint64
+	onBranches      func(shard uint32, ids []uint32)
 }
 
 // A failed request is repeated after a fraction of the call's age, or as soon as the shard has a new leader.
@@ -57,6 +60,7 @@ func (c *Client) ReadHeads(ctx context.Context, collection *metapb.Collection, r
 		changed := c.leaders.getChanged()
 		for p, peerRequest := range c.assignHeadRequests(collection, unanswered, repeatsFailed) {
 			peerRequest.IncludesFences = request.onFence != nil
+			peerRequest.BranchQueries = request.selectBranchQueries(peerRequest.Shards)
 			go p.readHeads(ctx, peerRequest, replies)
 		}
 		return changed
@@ -103,16 +107,23 @@ func (c *Client) assignHeadRequests(collection *metapb.Collection, unanswered ma
 }
 
 func applyHeadsReply(reply headsReply, request HeadsRequest, unanswered map[uint32]headAttempt) {
+	failedShards := slices.Clip(reply.FailedShards)
 	for index, shard := range reply.Shards {
-		if _, ok := unanswered[shard]; ok {
+		branches := reply.BranchAnswers[shard]
+		if branches != nil && len(branches.BranchIds) == 0 {
+			failedShards = append(failedShards, shard)
+		} else if _, ok := unanswered[shard]; ok {
 			delete(unanswered, shard)
 			request.OnHead(shard, reply.Heads[index])
+			if branches != nil {
+				request.onBranches(shard, branches.BranchIds)
+			}
 			if index < len(reply.Fences) {
 				request.onFence(shard, reply.Fences[index])
 			}
 		}
 	}
-	for _, shard := range reply.FailedShards {
+	for _, shard := range failedShards {
 		if attempt := unanswered[shard]; attempt.peer == reply.peer {
 			attempt.hasFailed = true
 			unanswered[shard] = attempt

@@ -24,8 +24,13 @@ import (
 const (
 	// formatVersion differs from that of a scan cursor, so that neither is taken for the other.
 	formatVersion = 0xc1
-	headerSize    = 9
+	// branchFormatVersion adds the branch IDs.
+	branchFormatVersion = 0xc2
+	headerSize          = 9
 )
+
+// OtherHistoryReason is the reason of the google.rpc.ErrorInfo with which a gateway refuses a cursor that no log continues.
+const OtherHistoryReason = "CURSOR_HISTORY_CHANGED"
 
 // ErrMalformed is the only error of Decode.
 var ErrMalformed = errors.New("expected the next_cursor of an earlier page of changes")
@@ -43,6 +48,8 @@ type Cursor struct {
 	// SupersedingHeads are those of the latest views in which a write was omitted as superseded. An earlier view may lack the
 	// superseding write, so its end would be taken for a complete state. Encode raises both kinds of heads to Positions.
 	SupersedingHeads []uint64
+	// BranchIDs identify the history of each log through GetMinimumPosition. An unknown one is 0, as are all below feature version 6.
+	BranchIDs []uint32
 }
 
 // New returns the cursor before the first page. part must be below both partCount and shardCount.
@@ -55,6 +62,15 @@ func New(collectionID uint64, part, partCount, shardCount uint32) *Cursor {
 
 func (c *Cursor) allocateShards(count uint32) {
 	c.Positions, c.FirstHeads, c.SupersedingHeads = make([]uint64, count), make([]uint64, count), make([]uint64, count)
+	c.BranchIDs = make([]uint32, count)
+}
+
+// Clone returns a copy that shares no slice.
+func (c *Cursor) Clone() *Cursor {
+	clone := *c
+	clone.Positions, clone.FirstHeads, clone.SupersedingHeads = slices.Clone(c.Positions), slices.Clone(c.FirstHeads), slices.Clone(c.SupersedingHeads)
+	clone.BranchIDs = slices.Clone(c.BranchIDs)
+	return &clone
 }
 
 // GetShard returns the shard that index belongs to.
@@ -71,6 +87,11 @@ func (c *Cursor) GetMinimumPosition(index int) uint64 {
 // HasExpired reports whether a view that has dropped tombstones through droppedPosition may lack one that the consumer needs.
 func (c *Cursor) HasExpired(index int, droppedPosition uint64) bool {
 	return droppedPosition > max(c.Positions[index], c.FirstHeads[index])
+}
+
+// IsContinued reports whether a log may be the one that the consumer has read, given its head and its branch ID at GetMinimumPosition.
+func (c *Cursor) IsContinued(index int, head uint64, branchID uint32) bool {
+	return head >= c.GetMinimumPosition(index) && (branchID == c.BranchIDs[index] || branchID == 0 || c.BranchIDs[index] == 0)
 }
 
 // Advance records that the writes through end have yielded changeCount changes, in a view at the position applied.
@@ -99,6 +120,10 @@ func (c *Cursor) Encode() string {
 			data = appendDifferences(append(data, 1), distances)
 		}
 	}
+	if slices.ContainsFunc(c.BranchIDs, func(id uint32) bool { return id != 0 }) {
+		data[0] = branchFormatVersion
+		data = appendBranchIDs(data, c.BranchIDs)
+	}
 	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
 
@@ -111,11 +136,44 @@ func appendDifferences(data []byte, values []uint64) []byte {
 	return data
 }
 
+// appendBranchIDs stores each distinct ID once, because the shards of a collection have few leaders.
+func appendBranchIDs(data []byte, ids []uint32) []byte {
+	var distinct []uint32
+	for _, id := range ids {
+		if rank := slices.Index(distinct, id); rank >= 0 {
+			data = binary.AppendUvarint(data, uint64(rank))
+		} else {
+			data = binary.LittleEndian.AppendUint32(binary.AppendUvarint(data, uint64(len(distinct))), id)
+			distinct = append(distinct, id)
+		}
+	}
+	return data
+}
+
+func readBranchIDs(data []byte, ids []uint32) (rest []byte, _ error) {
+	var distinct []uint32
+	for index := range ids {
+		rank, size := binary.Uvarint(data)
+		if size <= 0 {
+			return nil, ErrMalformed
+		}
+		if data = data[size:]; rank == uint64(len(distinct)) && len(data) >= 4 {
+			distinct, data = append(distinct, binary.LittleEndian.Uint32(data)), data[4:]
+		}
+		if rank >= uint64(len(distinct)) {
+			return nil, ErrMalformed
+		}
+		ids[index] = distinct[rank]
+	}
+	return data, nil
+}
+
 // Decode parses the result of Encode.
 func Decode(text string) (*Cursor, error) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	size := len(data) - crc32.Size
-	if err != nil || size < headerSize || data[0] != formatVersion || binary.LittleEndian.Uint32(data[size:]) != crc32.ChecksumIEEE(data[:size]) {
+	if err != nil || size < headerSize || data[0] != formatVersion && data[0] != branchFormatVersion ||
+		binary.LittleEndian.Uint32(data[size:]) != crc32.ChecksumIEEE(data[:size]) {
 		return nil, ErrMalformed
 	}
 	c, body := &Cursor{CollectionID: binary.LittleEndian.Uint64(data[1:])}, data[headerSize:size]
@@ -143,6 +201,9 @@ func Decode(text string) (*Cursor, error) {
 		for index, position := range c.Positions {
 			heads[index] += position
 		}
+	}
+	if err == nil && data[0] == branchFormatVersion {
+		body, err = readBranchIDs(body, c.BranchIDs)
 	}
 	if err != nil || len(body) > 0 {
 		return nil, ErrMalformed

@@ -31,6 +31,8 @@ type Error struct {
 	Message string
 	// HTTPStatus, if not zero, overrides the standard mapping of Code.
 	HTTPStatus int
+	// Reason, unless it is empty, is sent to gRPC clients in a google.rpc.ErrorInfo.
+	Reason string
 	// RetryDelay applies to codes.ResourceExhausted only.
 	RetryDelay time.Duration
 	// The remaining fields describe a failed write. Position also describes the view in which a search did not find its key.
@@ -125,6 +127,9 @@ func (e *Error) GRPCStatus() *status.Status {
 	details := []protoadapt.MessageV1{e.BuildDetail()}
 	if e.Code == codes.ResourceExhausted {
 		details = append(details, &errdetails.RetryInfo{RetryDelay: durationpb.New(e.RetryDelay)})
+	}
+	if e.Reason != "" {
+		details = append(details, &errdetails.ErrorInfo{Reason: e.Reason})
 	}
 	plain := status.New(e.Code, e.Message)
 	if detailed, err := plain.WithDetails(details...); err == nil {

@@ -30,6 +30,8 @@ type ChangeFeed struct {
 	Cursor *changecursor.Cursor
 	// IsOutdated is nil, or is polled during a wait, which ends once it returns true.
 	IsOutdated func() bool
+	// start is Cursor before the page.
+	start *changecursor.Cursor
 	// heads has the highest known applied position of each shard of Cursor.
 	heads []uint64
 }
@@ -54,6 +56,7 @@ func (e *ExpiredCursorError) Error() string {
 
 // ReadHeads must precede ReadPage. Until waitEndTime, it waits for a shard to pass the cursor.
 func (f *ChangeFeed) ReadHeads(ctx context.Context, isFirstPage bool, waitEndTime time.Time) error {
+	f.start = f.Cursor.Clone()
 	shards, route := make([]uint32, len(f.Cursor.Positions)), *f.Route
 	f.heads, route.tokenPositions = make([]uint64, len(shards)), slices.Clone(route.tokenPositions)
 	for index := range shards {

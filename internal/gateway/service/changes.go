@@ -38,10 +38,28 @@ func getRequestedWait(request any) time.Duration {
 	return 0
 }
 
-func newCursorExpiredError(cause string) error {
+func newCursorExpiredError(cause string) *apierror.Error {
 	failure := apierror.New(codes.OutOfRange, "cursor: %s; start again with an empty cursor, and remove the keys that are not returned", cause)
 	failure.HTTPStatus = http.StatusGone
 	return failure
+}
+
+// confirmHistory returns readErr, the result of the reads of a page, unless its cursor belongs to another history.
+func confirmHistory(ctx context.Context, feed *fanout.ChangeFeed, readErr error) error {
+	expiry, isExpired := errors.AsType[*fanout.ExpiredCursorError](readErr)
+	if isExpired {
+		readErr = newCursorExpiredError(expiry.Error())
+	} else if readErr != nil && apierror.Convert(readErr).Code != codes.InvalidArgument {
+		// A position past the head of a log is an invalid argument.
+		return readErr
+	}
+	err := feed.ConfirmHistory(ctx)
+	if other, isOther := errors.AsType[*fanout.OtherHistoryError](err); isOther {
+		failure := newCursorExpiredError(other.Error())
+		failure.Reason = changecursor.OtherHistoryReason
+		return failure
+	}
+	return cmp.Or(err, readErr)
 }
 
 // startFeed resolves the collection of request, and validates its other fields.
@@ -119,8 +137,10 @@ func (r *reader) waitForFeed(ctx context.Context, request *veclogv1.ChangesReque
 			isCurrent, _ := r.isFeedCurrent(ctx, request, feed) // The check after the wait returns the error.
 			return !isCurrent
 		}
-		if err := feed.ReadHeads(ctx, request.Cursor == "", waitEndTime); err != nil || wait == 0 {
-			return feed, err
+		if err := feed.ReadHeads(ctx, request.Cursor == "", waitEndTime); err != nil {
+			return nil, confirmHistory(ctx, feed, err)
+		} else if wait == 0 {
+			return feed, nil
 		}
 		if isCurrent, err := r.isFeedCurrent(ctx, request, feed); isCurrent || err != nil {
 			return feed, err
@@ -146,9 +166,7 @@ func (r *reader) readChanges(ctx context.Context, request *veclogv1.ChangesReque
 		return nil, err
 	}
 	page, err := feed.ReadPage(ctx, reservation, request.OmitVectors)
-	if expiry, isExpired := errors.AsType[*fanout.ExpiredCursorError](err); isExpired {
-		return nil, newCursorExpiredError(expiry.Error())
-	} else if err != nil {
+	if err := confirmHistory(ctx, feed, err); err != nil {
 		return nil, err
 	}
 	remainingCount := feed.GetRemainingCount()

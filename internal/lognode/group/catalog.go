@@ -10,9 +10,11 @@ import (
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
@@ -60,6 +62,9 @@ type Collection struct {
 	// headVersion increases after a change of a committedHead, and before another node can learn of the change.
 	// It starts at a random positive value, so that no version of an earlier process is current.
 	headVersion atomic.Uint64
+	// branchID is random and not zero. writesBranches is set from feature version 6 on.
+	branchID       uint32
+	writesBranches atomic.Bool
 	// keyIndexRefusal is the last insert refusal that a query node has reported, or nil.
 	keyIndexRefusal atomic.Pointer[reportedRefusal]
 }
@@ -162,6 +167,7 @@ func (t *Catalog) Apply(state *metastore.CatalogState) (hasDropped bool) {
 		if state.Fenced[id] {
 			t.FreezeCollection(collections[id])
 		}
+		collections[id].writesBranches.Store(state.FeatureVersion >= feature.Version6)
 		collections[id].placement.Store(placement)
 		collections[id].placementRevision.Store(state.PlacementRevisions[id])
 	}
@@ -190,6 +196,7 @@ func (t *Catalog) startCollection(schema *metapb.Collection, placement *metapb.P
 	c.placement.Store(placement)
 	c.frozen.Store(isFrozen)
 	c.headVersion.Store(1 + t.random.Uint64N(1<<63))
+	c.branchID = 1 + uint32(c.headVersion.Load()%logentry.MaxBranchID)
 	for index := range c.schema.LogGroupCount {
 		id := shard.GroupID{Collection: c.schema.Id, Index: index}
 		storage, w := t.unopened[id], t.host.GetWorker(id)

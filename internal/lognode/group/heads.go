@@ -92,6 +92,8 @@ type HeadsCall struct {
 	querySet
 	version        uint64
 	includesFences bool
+	collection     *Collection
+	branchQueries  map[uint32]*logpb.BranchQuery
 	// changedReads may have been decided since the last TakeResponse, and failedShards have failed since then.
 	changedReads []*headRead
 	failedShards []uint32
@@ -105,6 +107,7 @@ func (h *Host) StartHeadsCall(request *logpb.ReadHeadsRequest) *HeadsCall {
 	recordQueryReports(h.Now(), c, request)
 	// The version is read first, so a head that changes during the call makes it outdated.
 	call := &HeadsCall{version: c.getHeadVersion(), includesFences: request.IncludesFences, unansweredCount: len(request.Shards)}
+	call.collection, call.branchQueries = c, request.BranchQueries
 	call.changedReads, call.failedShards = readCommittedHeads(c, request.Shards, &call.querySet)
 	call.send()
 	return call
@@ -125,6 +128,9 @@ func (c *HeadsCall) TakeResponse() (response *logpb.ReadHeadsResponse, isComplet
 			fence := cmp.Or(read.fence, &record.Fence{})
 			response.Fences = append(response.Fences, &logpb.WriteFence{Epoch: fence.Epoch, Writer: fence.Writer[:]})
 		}
+	}
+	if len(c.branchQueries) > 0 {
+		c.collection.addBranchAnswers(response, c.branchQueries)
 	}
 	c.changedReads, c.failedShards = c.changedReads[:0], nil
 	count := len(response.Shards) + len(response.FailedShards)

@@ -21,7 +21,7 @@ func (l *leader) recordLogTime() {
 		return
 	}
 	isIdle := l.proposals.lastIndex == l.timeCheckIndex && l.proposals.lastIndex == g.state.appliedIndex
-	if isIdle && g.raft.Propose(logentry.Append(nil, g.state.getLogTime(), nil)) == nil {
+	if isIdle && g.raft.Propose(logentry.Append(nil, g.state.getLogTime(), 0, nil)) == nil {
 		l.proposals.lastIndex++
 		g.markDirty()
 	}

@@ -286,7 +286,7 @@ func (l *leader) proposeBatches() {
 			return
 		}
 		// Raft copies the data of a proposal, so the buffer can be reused.
-		data := logentry.Append(w.entryBuffer[:0], g.state.getLogTime(), next.records)
+		data := logentry.Append(w.entryBuffer[:0], g.state.getLogTime(), g.collection.getBranchID(), next.records)
 		if cap(data) <= 4*maxBatchBytes {
 			w.entryBuffer = data
 		}

@@ -40,6 +40,7 @@ func buildInitialSnapshot(state *peerpb.GroupState) (*raftpb.Snapshot, error) {
 // harmless: they hold only committed writes, and a replay skips the positions that they cover.
 func (m *stateMachine) encodeState(at *sparseIndexEntry, isServing bool) ([]byte, error) {
 	state := &peerpb.GroupState{FormatVersion: snapshotFormatVersion, Membership: at.membership, LogTimeMs: m.getLogTime().Milliseconds()}
+	state.Branches = m.listBranchesThrough(at.index)
 	if m.fence.Epoch != 0 {
 		state.FenceEpoch, state.FenceWriter = m.fence.Epoch, m.fence.Writer[:]
 		state.ReplacementLogTimeMs = m.replacementTime.Milliseconds()
@@ -73,8 +74,10 @@ func (m *stateMachine) restore(state *peerpb.GroupState, index uint64) (err erro
 	if len(state.Shards) != len(m.shards) {
 		return fmt.Errorf("snapshot has %d shards, expected %d", len(state.Shards), len(m.shards))
 	}
+	m.branches.Store(new(state.Branches))
 	for slot, s := range m.shards {
 		s.head, s.hasVersions = state.Shards[slot].GetPosition(), state.Shards[slot].GetHasVersions()
+		s.appliedHead.Store(s.head)
 		if s.retries, err = retrytable.Decode(state.Shards[slot].GetRetryTable()); err != nil {
 			return fmt.Errorf("snapshot of shard %s: %w", s.id, err)
 		}

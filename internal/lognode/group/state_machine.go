@@ -35,6 +35,8 @@ type stateMachine struct {
 	replacementTime time.Duration
 	// publishedFence is a copy of fence for other goroutines. Nil stands for the zero value.
 	publishedFence atomic.Pointer[record.Fence]
+	// branches holds the latest applied branches, the newest last. Other goroutines read it.
+	branches atomic.Pointer[[]*peerpb.LogBranch]
 	// sparseIndex is never empty. Its first entry is at the index through which the log is truncated.
 	sparseIndex []sparseIndexEntry
 	// pinned is the log after the last flushed index entry, as of the last maintenance.
@@ -55,6 +57,8 @@ type shardLog struct {
 	committedHead atomic.Uint64
 	// publishedBytes counts the record bytes offered to subscriptions, for streams to read.
 	publishedBytes atomic.Int64
+	// appliedHead is a copy of head for other goroutines.
+	appliedHead atomic.Uint64
 	// head is the last applied position.
 	head       uint64
 	checkpoint uint64
@@ -104,6 +108,9 @@ func (m *stateMachine) applyRecords(data []byte, isServing bool) error {
 	if !isServing {
 		m.clock = logClock{logTime: logTime, observedAt: m.worker.now}
 	}
+	if len(records) > 0 {
+		m.applyBranch(logentry.GetBranchID(data))
+	}
 	previousBytes, retryEntryChange := m.appliedBytes, int64(0)
 	for index := range records {
 		if err := m.applyRecord(&records[index], logTime, isServing); err != nil {
@@ -143,6 +150,7 @@ func (m *stateMachine) applyRecord(r *logentry.Record, logTime time.Duration, is
 		}
 	}
 	s.head, s.hasVersions = r.GetLastPosition(), s.hasVersions || r.HasVersions()
+	s.appliedHead.Store(s.head)
 	size := int64(len(r.Bytes()))
 	s.appliedBytes += size
 	s.backlogBytes += size

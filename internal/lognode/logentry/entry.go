@@ -16,6 +16,11 @@ const (
 	formatVersion    = 1
 	headerSize       = 9
 	recordHeaderSize = 16
+	// branchFormatVersion stores a branch ID above the logTimeBits of the log time, which last for 139 years.
+	branchFormatVersion = 2
+	logTimeBits         = 42
+	// MaxBranchID is the highest branch ID that an entry can hold.
+	MaxBranchID = 1<<(64-logTimeBits) - 1
 )
 
 // Record is a record with the positions that the leader assigned to it.
@@ -37,10 +42,13 @@ func HoldsRecords(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0
 }
 
-// Append encodes the data of one Raft entry at the end of buffer.
-func Append(buffer []byte, logTime time.Duration, records []Record) []byte {
-	buffer = append(buffer, formatVersion)
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(logTime.Milliseconds()))
+// Append encodes the data of one Raft entry at the end of buffer. branchID must be 0 below feature version 6.
+func Append(buffer []byte, logTime time.Duration, branchID uint32, records []Record) []byte {
+	version := byte(formatVersion)
+	if branchID != 0 {
+		version = branchFormatVersion
+	}
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, version), uint64(branchID)<<logTimeBits|uint64(logTime.Milliseconds()))
 	for index := range records {
 		r := &records[index]
 		buffer = binary.LittleEndian.AppendUint32(buffer, r.ShardIndex)
@@ -51,15 +59,20 @@ func Append(buffer []byte, logTime time.Duration, records []Record) []byte {
 	return buffer
 }
 
+// GetBranchID returns that of an entry that Decode has accepted, or 0 if it has none.
+func GetBranchID(data []byte) uint32 {
+	return uint32(binary.LittleEndian.Uint64(data[1:]) >> logTimeBits)
+}
+
 // Decode appends the entry's records, which alias data, to records.
 func Decode(data []byte, records []Record) (time.Duration, []Record, error) {
 	if len(data) < headerSize {
 		return 0, nil, fmt.Errorf("log entry of %d bytes is shorter than its header", len(data))
 	}
-	if data[0] != formatVersion {
+	if data[0] != formatVersion && data[0] != branchFormatVersion {
 		return 0, nil, fmt.Errorf("log entry has unsupported format version %d", data[0])
 	}
-	logTime := time.Duration(binary.LittleEndian.Uint64(data[1:])) * time.Millisecond
+	logTime := time.Duration(binary.LittleEndian.Uint64(data[1:])&(1<<logTimeBits-1)) * time.Millisecond
 	for data = data[headerSize:]; len(data) > 0; {
 		if len(data) < recordHeaderSize {
 			return 0, nil, fmt.Errorf("log entry ends with a partial record header of %d bytes", len(data))

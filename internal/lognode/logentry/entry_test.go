@@ -22,7 +22,7 @@ func buildTestRecords() []Record {
 
 func TestEntryRoundTrip(t *testing.T) {
 	records := buildTestRecords()
-	data := Append(nil, time.Hour, records)
+	data := Append(nil, time.Hour, 0, records)
 	logTime, decoded, err := Decode(data, nil)
 	require.NoError(t, err)
 	require.Equal(t, time.Hour, logTime)
@@ -30,16 +30,26 @@ func TestEntryRoundTrip(t *testing.T) {
 
 	_, _, err = Decode(data[:len(data)-1], nil)
 	require.ErrorContains(t, err, "bytes left")
-	data[0]++
+	data[0] = 3
 	_, _, err = Decode(data, nil)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	f.Add(Append(nil, time.Hour, buildTestRecords()))
+	f.Add(Append(nil, time.Hour, 0, buildTestRecords()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if logTime, records, err := Decode(data, nil); err == nil {
-			require.Equal(t, data[headerSize:], Append(nil, logTime, records)[headerSize:])
+			require.Equal(t, data[headerSize:], Append(nil, logTime, 0, records)[headerSize:])
 		}
 	})
+}
+
+func TestEntryWithABranchID(t *testing.T) {
+	require.Zero(t, GetBranchID(Append(nil, time.Hour, 0, nil)))
+	data := Append(nil, time.Hour, MaxBranchID, buildTestRecords())
+	logTime, decoded, err := Decode(data, nil)
+	require.NoError(t, err)
+	require.Equal(t, time.Hour, logTime)
+	require.EqualValues(t, MaxBranchID, GetBranchID(data))
+	require.Len(t, decoded, len(buildTestRecords()))
 }
