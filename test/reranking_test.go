@@ -67,9 +67,10 @@ func computeRerankedHits(query client.Query, byVector, byText []client.Hit) []cl
 		}
 	}
 	hits := sortByScore(slices.AppendSeq([]client.Hit{}, maps.Values(candidates)))
-	if hits = hits[:min(len(hits), candidateCount)]; query.RankBy == "" {
+	if query.RankBy == "" {
 		return hits
 	}
+	hits = hits[:min(len(hits), candidateCount)]
 	for index, hit := range hits {
 		sales, exists := hit.Attributes["sales"].(float64)
 		if !exists {
@@ -130,6 +131,27 @@ func TestRerankedSearchesEqualAFusionOfTheirRankings(t *testing.T) {
 				require.Equal(t, selectPage(computeRerankedHits(query, byVector, byText), query), results[index].Hits, "%+v", query)
 				queries[index].Offset, queries[index].PageToken = query.TopK, results[index].NextPageToken
 			}
+		}
+	}
+}
+
+func TestCandidateCountLimitsEachRankingAndClearsExactForRankBy(t *testing.T) {
+	c := startPhotoCluster(t, nil).Client
+	indexTitles(t, c, "photos")
+	// The 20 nearest rows form two shoots, and the 20 rows with the word form two others.
+	insertNumberedPhotos(t, c, 40, func(index int) map[string]any {
+		return map[string]any{"title": []string{"harbor", "sunset"}[index/20], "shoot": index / 10, "sales": index}
+	})
+	origin := []float32{0, 0}
+	require.Len(t, searchHits(t, c, "photos", client.Query{Vector: origin, Text: "sunset", GroupBy: "shoot", CandidateCount: 20}), 4)
+
+	for _, query := range []client.Query{{Vector: origin}, {Text: "sunset"}, {Vector: origin, Text: "harbor"}} {
+		query.RankBy, query.TopK = "attributes.sales", 3
+		for candidateCount, isExact := range map[int]bool{15: false, 41: true} {
+			query.CandidateCount = candidateCount
+			result, err := c.Search(t.Context(), "photos", query)
+			require.NoError(t, err)
+			require.Equal(t, []bool{isExact, isExact}, []bool{result.Exact, result.Hits[0].Key == "photo-00039"}, "%+v", query)
 		}
 	}
 }

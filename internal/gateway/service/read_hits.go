@@ -40,6 +40,8 @@ type searchResult struct {
 	hits                      []*querypb.Hit
 	position                  string
 	isApproximate, lacksLists bool
+	// mayOmitMatches means that rank_by had candidate_count rows to reorder, so that a further match could have a higher score.
+	mayOmitMatches bool
 	// isScanned is true if every node has answered from a scan, which concurrent searches share.
 	isScanned bool
 	// isQueryVectorOutdated means that the row of a search by key has changed since its vector was read.
@@ -76,6 +78,8 @@ type hitRead struct {
 	reranking *querypb.Reranking
 	// hits is the merge of the latest responses.
 	hits []*querypb.Hit
+	// mayOmitMatches is that of searchResult.
+	mayOmitMatches bool
 }
 
 // sendCall has a value receiver, because a call may outlive its attempt.
@@ -154,7 +158,7 @@ func (r *reader) findBestHits(ctx context.Context, route *fanout.ReadRoute, quer
 		read.AcceptsProbeSet, read.QueryHash = true, xxhash.Sum64(vector.AsBytes(query.Vector))
 	}
 	responses, position, err := fanout.ReadShards(ctx, r.Reader, route, read)
-	result := searchResult{hits: hits.hits, position: position, isScanned: true}
+	result := searchResult{hits: hits.hits, position: position, mayOmitMatches: hits.mayOmitMatches, isScanned: true}
 	var planningWait time.Duration
 	for _, response := range responses {
 		result.isApproximate = result.isApproximate || response.IsApproximate

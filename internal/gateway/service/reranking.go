@@ -157,7 +157,10 @@ func (h *hitRead) mergeCandidates(responses []nodeHits) fanout.SendFunc[nodeHits
 		}
 		// The text ranking ignores max_distance.
 		rows = slices.DeleteFunc(rows, func(row *candidate) bool { return query.MaxDistance != nil && row.Distance > *query.MaxDistance })
-		rows = rows[:min(len(rows), h.topK)]
+		// A fusion keeps all rows of both rankings, so that group_by has them. rank_by reorders only the best.
+		if h.mayOmitMatches = query.Reranking.RankBy != "" && len(rows) >= h.topK; h.mayOmitMatches {
+			rows = rows[:h.topK]
+		}
 	}
 	if query.Reranking.RankBy != "" {
 		slices.SortFunc(rows, orderByScore(func(row *candidate) float64 { return row.Score }))

@@ -172,7 +172,7 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 		}
 	}
 	envelope := &veclogv1.SearchResponse{
-		Position: best.position, Exact: !best.isApproximate, Profile: trace.BuildProfile(),
+		Position: best.position, Exact: !best.isApproximate && !best.mayOmitMatches, Profile: trace.BuildProfile(),
 		NextPageToken: earlierPages.appendHits(page, offset+topK).encode(r.Catalog.GetState().FeatureVersion),
 	}
 	response, err := reservation.HoldRows(encode.NewHits(ctx, envelope, page, request.Text != "" || request.RankBy != "", route.Space.Type))
