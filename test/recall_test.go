@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,45 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
+
+// measureNearestRecall returns the share of the 10 nearest neighbors that searches like query return. A rank_by must keep the order of
+// the distances.
+func (c *syntheticCollection) measureNearestRecall(query client.Query, queryCount uint64) float64 {
+	const nearestCount = 10
+	foundCount := 0
+	for index := range queryCount {
+		query.Vector = buildVector(c.generator.FillQuery, index)
+		hits := c.runSearch(query).Hits
+		for _, neighbor := range c.searchExactly(client.Query{Vector: query.Vector, Filter: query.Filter, TopK: nearestCount}) {
+			if slices.ContainsFunc(hits, func(hit client.Hit) bool { return hit.Key == neighbor.Key }) {
+				foundCount++
+			}
+		}
+	}
+	return float64(foundCount) / float64(nearestCount*queryCount)
+}
+
+func TestRecallOfRerankedSearchesIsMeasured(t *testing.T) {
+	const queryCount = 100
+	config := buildIndexConfig(4)
+	config.ExtraFlags["gateway"] = []string{"--recall-cpu-share=1"}
+	c := startSyntheticCollection(t, config, client.Collection{})
+	indexTitles(t, c.cluster.Client, c.Name)
+	c.writeRows(0, 4*trainingRowCount, c.generator.FillRow)
+	c.waitForNewCodebook(nil)
+
+	// No row has the word, so the hits of each search are the start of its ranking by distance.
+	rankByRecall := c.measureNearestRecall(client.Query{RankBy: "-distance", TopK: 10, CandidateCount: 15, TargetRecall: 0.5}, queryCount)
+	hybridRecall := c.measureNearestRecall(client.Query{Text: "zebra", Filter: "attributes.group < 900", TopK: 10, TargetRecall: 0.5}, queryCount)
+	require.Less(t, rankByRecall, 0.99)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		index, err := c.cluster.Client.DescribeIndex(t.Context(), c.Name)
+		require.NoError(collect, err)
+		byKind := index.RecallByKind
+		require.Equal(collect, []int{queryCount, queryCount}, []int{byKind.Unfiltered.SampleCount, byKind.Filtered.SampleCount})
+		require.InDeltaSlice(collect, []float64{rankByRecall, hybridRecall}, []float64{byKind.Unfiltered.Recall, byKind.Filtered.Recall}, 1e-5)
+	}, 2*time.Minute, 50*time.Millisecond)
+}
 
 func TestMeasuredRecallDescribesTheSearchesOfAllGateways(t *testing.T) {
 	const queryCount = 100
@@ -40,11 +80,11 @@ func TestMeasuredRecallDescribesTheSearchesOfAllGateways(t *testing.T) {
 	index := waitForIndex(func(index client.Index) bool { return index.MeasuredRecall > 0 })
 	require.Zero(t, index.RecallByKind, "only stored rows have been searched for")
 
-	// A low target and a large top_k make the searches miss enough neighbors to tell a measurement from a constant.
+	// A low target makes the searches miss enough neighbors to tell a measurement from a constant.
 	c.cluster.Client = clients[0]
-	unfilteredRecall := c.compareWithExact(client.Query{TopK: 50, TargetRecall: 0.5}, queryCount, c.generator.FillQuery)
+	unfilteredRecall := c.measureNearestRecall(client.Query{TopK: 15, TargetRecall: 0.5}, queryCount)
 	require.Less(t, unfilteredRecall, 0.99)
-	filteredRecall := c.compareWithExact(client.Query{TopK: 20, Filter: "attributes.group < 500"}, queryCount, c.generator.FillQuery)
+	filteredRecall := c.measureNearestRecall(client.Query{TopK: 20, Filter: "attributes.group < 500"}, queryCount)
 	index = waitForIndex(func(index client.Index) bool {
 		return index.RecallByKind.Unfiltered.SampleCount == queryCount && index.RecallByKind.Filtered.SampleCount == queryCount
 	})

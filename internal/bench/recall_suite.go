@@ -28,12 +28,16 @@ const (
 	maxMeasurementError = 0.02
 	// measuredSampleCount samples have a standard error of a quarter of that, at a typical spread of the recall.
 	measuredSampleCount = 250
+	// nearestNeighborCount is the number of neighbors that target_recall refers to.
+	nearestNeighborCount = 10
 )
 
 // RecallCell is the result of one kind of search.
 type RecallCell struct {
 	Name   string  `json:"name"`
 	Recall float64 `json:"recall"`
+	// NearestRecall is that of the first nearestNeighborCount neighbors, which the cluster reports.
+	NearestRecall float64 `json:"nearest_recall"`
 	// PoorShare is the share of the queries whose recall is below poorRecall.
 	PoorShare  float64 `json:"poor_share"`
 	ExactShare float64 `json:"exact_share"`
@@ -49,13 +53,13 @@ type RecallCell struct {
 
 func (c *RecallCell) setFailure() {
 	var failures []string
-	if c.Recall < suiteTargetRecall {
+	if min(c.Recall, c.NearestRecall) < suiteTargetRecall {
 		failures = append(failures, "recall")
 	}
 	if c.PoorShare >= maxPoorShare {
 		failures = append(failures, "poor_share")
 	}
-	if c.MeasuredRecall != nil && math.Abs(*c.MeasuredRecall-c.Recall) > maxMeasurementError {
+	if c.MeasuredRecall != nil && math.Abs(*c.MeasuredRecall-c.NearestRecall) > maxMeasurementError {
 		failures = append(failures, "measured_recall")
 	}
 	c.Failure = strings.Join(failures, ",")
@@ -211,10 +215,15 @@ func (r *suiteRunner) measureCell(ctx context.Context, cell *recallsuite.Cell) (
 	}
 	var poorCount, exactCount int
 	for index, response := range responses {
-		recall, err := cell.ComputeRecall(index, response.Hits)
+		recall, err := cell.ComputeRecall(index, response.Hits, math.MaxInt)
 		if err != nil {
 			return result, err
 		}
+		nearestRecall, err := cell.ComputeRecall(index, response.Hits, nearestNeighborCount)
+		if err != nil {
+			return result, err
+		}
+		result.NearestRecall += nearestRecall / float64(queryCount)
 		if result.Recall += recall / float64(queryCount); recall < poorRecall {
 			poorCount++
 		}

@@ -192,9 +192,9 @@ func (c *Cell) findNeighbors(queryIndex int, products []float32) []float64 {
 	return distances[:min(topK, len(distances))]
 }
 
-// ComputeRecall returns the share of a query's true neighbors whose distance one of hits has, so that ties count.
+// ComputeRecall returns the share of a query's first neighborCount true neighbors whose distance one of hits has, so that ties count.
 // It fails if a hit is unknown, does not pass the filter, or repeats a key or a group.
-func (c *Cell) ComputeRecall(queryIndex int, hits []client.Hit) (float64, error) {
+func (c *Cell) ComputeRecall(queryIndex int, hits []client.Hit, neighborCount int) (float64, error) {
 	var distances []float64
 	isReturned := map[int]bool{}
 	for _, hit := range hits {
@@ -206,7 +206,7 @@ func (c *Cell) ComputeRecall(queryIndex int, hits []client.Hit) (float64, error)
 	}
 	slices.Sort(distances)
 	expected, matchCount := c.expectedDistances[queryIndex], 0
-	if len(expected) == 0 {
+	if expected = expected[:min(len(expected), neighborCount)]; len(expected) == 0 {
 		return 1, nil
 	}
 	for _, distance := range expected {

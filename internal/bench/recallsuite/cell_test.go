@@ -36,21 +36,21 @@ func TestRecallCountsTheNeighborsOfAFullSort(t *testing.T) {
 				names = append(names, cell.Name)
 				hits, topK := sortAllRows(cell, 1), cell.Queries[1].TopK
 				hitCount := min(topK, len(hits))
-				recall, err := cell.ComputeRecall(1, hits[:hitCount])
+				recall, err := cell.ComputeRecall(1, hits[:hitCount], topK)
 				require.NoError(t, err)
 				require.Equal(t, 1.0, recall, cell.Name)
 				if hitCount == 0 {
 					continue
 				}
-				recall, err = cell.ComputeRecall(1, hits[1:hitCount])
+				recall, err = cell.ComputeRecall(1, hits[1:hitCount], topK)
 				require.NoError(t, err)
 				require.Equal(t, float64(hitCount-1)/float64(hitCount), recall, cell.Name)
 				if len(hits) > 20*topK {
-					recall, err = cell.ComputeRecall(1, hits[len(hits)-topK:])
+					recall, err = cell.ComputeRecall(1, hits[len(hits)-topK:], topK)
 					require.NoError(t, err)
 					require.Zero(t, recall, cell.Name)
 				}
-				_, err = cell.ComputeRecall(1, []client.Hit{hits[0], hits[0]})
+				_, err = cell.ComputeRecall(1, []client.Hit{hits[0], hits[0]}, topK)
 				require.ErrorContains(t, err, "repeats a key")
 			}
 		}

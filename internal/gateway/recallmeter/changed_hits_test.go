@@ -31,6 +31,8 @@ type mutableIndex struct {
 	// change modifies a row that a search has returned. If isContinuous, it does so again before each exact search.
 	change       func(row *mutableRow, position uint64)
 	isContinuous bool
+	// changesMissedRows applies change to the rows that the search has not returned instead.
+	changesMissedRows bool
 }
 
 type mutableRow struct {
@@ -49,7 +51,7 @@ func (m *mutableIndex) FindHits(_ context.Context, _ *metapb.Collection, query *
 	defer m.mutex.Unlock()
 	rows := m.rowsByQuery[int(query.Vector[0])]
 	if query.Exact && m.isContinuous {
-		m.changeReturnedRows(rows)
+		m.changeRows(rows)
 	}
 	answer := Answer{HitLimit: 10, IsExact: query.Exact || query.TargetRecall == 1, Position: token.FromPositions(1, []uint64{m.position}).Encode()}
 	for distance, row := range rows {
@@ -60,15 +62,15 @@ func (m *mutableIndex) FindHits(_ context.Context, _ *metapb.Collection, query *
 		}
 	}
 	if !query.IsBackground {
-		m.changeReturnedRows(rows)
+		m.changeRows(rows)
 	}
 	return answer, nil
 }
 
-func (m *mutableIndex) changeReturnedRows(rows []*mutableRow) {
+func (m *mutableIndex) changeRows(rows []*mutableRow) {
 	m.position++
 	for _, row := range rows {
-		if row.isReturned {
+		if row.isReturned != m.changesMissedRows {
 			m.change(row, m.position)
 		}
 	}
@@ -97,9 +99,10 @@ func (m *mutableIndex) runSearches(t *testing.T, meter *Meter, count int, missFa
 func TestEffortFollowsTheRecallOfCallersThatChangeTheirHits(t *testing.T) {
 	updateRow := func(row *mutableRow, position uint64) { row.position = position }
 	for name, index := range map[string]*mutableIndex{
-		"update":             {change: updateRow},
-		"continuous updates": {change: updateRow, isContinuous: true},
-		"delete":             {change: func(row *mutableRow, _ uint64) { row.isDeleted = true }},
+		"update":                            {change: updateRow},
+		"continuous updates":                {change: updateRow, isContinuous: true},
+		"continuous updates of missed rows": {change: updateRow, isContinuous: true, changesMissedRows: true},
+		"delete":                            {change: func(row *mutableRow, _ uint64) { row.isDeleted = true }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

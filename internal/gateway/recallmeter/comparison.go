@@ -24,10 +24,10 @@ func (s *sample) repeatSearch(ctx context.Context, searcher Searcher, schema *me
 	query := s.exactQuery.CloneVT()
 	query.Exact, query.MaxDistance, query.TargetRecall = false, s.maxDistance, raiseTargetRecall(s.targetRecall, level)
 	answer, err := searcher.FindHits(ctx, schema, query)
-	return &sample{hits: sampleHits(answer), position: answer.Position, earlierHits: s.hits}, err
+	return &sample{hits: sampleHits(answer), position: answer.Position, earlierNeighbors: s.earlierNeighbors}, err
 }
 
-// findNeighbors sets the answers and the neighbors of comparisons. The exact searches are the last ones, so that computeRecall can
+// findNeighbors sets the answers and the neighbors of comparisons. The exact searches are the last ones, so that computeRecalls can
 // ignore the rows that are written in between.
 func findNeighbors(ctx context.Context, searcher Searcher, schema *metapb.Collection, comparisons []*comparison) {
 	var searched []*comparison
@@ -48,7 +48,8 @@ func findNeighbors(ctx context.Context, searcher Searcher, schema *metapb.Collec
 	}
 }
 
-// findCurrentNeighbors is findNeighbors, but replaces the answer of a sample once if its hits have changed.
+// findCurrentNeighbors is findNeighbors, but replaces the answer of a sample once if its rows have changed. The new answer lies between
+// two exact searches. A row that both return was a neighbor at the time of that answer, however often it is updated.
 func findCurrentNeighbors(ctx context.Context, searcher Searcher, schema *metapb.Collection, comparisons []*comparison) {
 	findNeighbors(ctx, searcher, schema, comparisons)
 	var changed []*comparison
@@ -56,12 +57,12 @@ func findCurrentNeighbors(ctx context.Context, searcher Searcher, schema *metapb
 		if c.err != nil || c.exactQuery == nil {
 			continue
 		}
-		var hasChangedHits bool
-		if hasChangedHits, c.err = c.hasChangedHits(c.neighbors, schema.ShardCount); !hasChangedHits {
+		var hasChangedRows bool
+		if hasChangedRows, c.err = c.hasChangedRows(c.neighbors, schema.ShardCount); !hasChangedRows {
 			continue
 		}
 		// A search at exactEffortLevel could exceed indexedSearchTimeout.
-		c.effortLevel = min(c.effortLevel, exactEffortLevel-1)
+		c.effortLevel, c.earlierNeighbors = min(c.effortLevel, exactEffortLevel-1), c.neighbors
 		var current *sample
 		if current, c.err = c.repeatSearch(ctx, searcher, schema, c.effortLevel); c.err == nil {
 			c.setAnswer(current.hits, current.position)
@@ -71,26 +72,27 @@ func findCurrentNeighbors(ctx context.Context, searcher Searcher, schema *metapb
 	findNeighbors(ctx, searcher, schema, changed)
 }
 
-// measureLevels follows findNeighbors. It repeats the search at higher levels only while that misses a
-// neighbor, and assumes that more effort never finds fewer. Rows that are written meanwhile can only lower those recalls.
-func (c *comparison) measureLevels(ctx context.Context, searcher Searcher, schema *metapb.Collection) (recalls levelRecalls, _ error) {
-	bestRecall := 0.0
-	for level := range recalls {
-		if bestRecall < 1 {
-			if level == len(c.answers) {
-				answer, err := c.repeatSearch(ctx, searcher, schema, level)
-				if err != nil {
-					return recalls, err
-				}
-				c.answers = append(c.answers, answer)
-			}
-			recall, _, err := c.answers[level].computeRecall(c.neighbors, schema.ShardCount)
+// measureLevels follows findNeighbors. It assumes that more effort never finds fewer neighbors, and repeats the search at higher levels
+// only while that misses one of the nearest neighbors, or over half as many of all as its target allows. Rows that are written meanwhile can
+// only lower those recalls.
+func (c *comparison) measureLevels(ctx context.Context, searcher Searcher, schema *metapb.Collection) (recallsByLevel levelRecalls, _ error) {
+	var best recalls
+	for level := range recallsByLevel {
+		if level == len(c.answers) && (best.nearest < 1 || best.all < raiseTargetRecall(c.targetRecall, 1)) {
+			answer, err := c.repeatSearch(ctx, searcher, schema, level)
 			if err != nil {
-				return recalls, err
+				return recallsByLevel, err
 			}
-			bestRecall = max(bestRecall, recall)
+			c.answers = append(c.answers, answer)
 		}
-		recalls[level] = bestRecall
+		if level < len(c.answers) {
+			measured, _, err := c.answers[level].computeRecalls(c.neighbors, schema.ShardCount)
+			if err != nil {
+				return recallsByLevel, err
+			}
+			best = recalls{max(best.nearest, measured.nearest), max(best.all, measured.all)}
+		}
+		recallsByLevel[level] = best
 	}
-	return recalls, nil
+	return recallsByLevel, nil
 }

@@ -27,14 +27,24 @@ type Effort struct {
 	targetRecall float64
 }
 
-// levelRecalls holds the recall of one sample at each level below exactEffortLevel.
-type levelRecalls [exactEffortLevel]float64
+// levelRecalls holds the recalls of one sample at each level below exactEffortLevel.
+type levelRecalls [exactEffortLevel]recalls
+
+// deficit sums by how much each of the two recalls of samples is below the target, within 0 and maxDeficit.
+type deficit recalls
+
+func (d *deficit) addSample(sampled recalls, targetRecall float64) {
+	d.nearest = min(max(d.nearest+targetRecall-sampled.nearest, 0), maxDeficit)
+	d.all = min(max(d.all+targetRecall-sampled.all, 0), maxDeficit)
+}
+
+func (d *deficit) getLargerSum() float64 { return max(d.nearest, d.all) }
 
 // effortController chooses the effort level of one stratum. It knows the index only by the target_recall that query nodes
 // are asked for and by the hits that they return, so it corrects a miss of any cause.
 //
-// Each level has a deficit, which is a cumulative sum test: every sample adds its target less its recall at that level, within
-// 0 and maxDeficit. The level rises while its deficit is maxDeficit, and falls while the deficit of the level below is 0.
+// Each level has a deficit, which is a cumulative sum test: every sample adds its target less its recall at that level. The level
+// rises while either sum of its deficit is maxDeficit, and falls while both sums of the level below are 0.
 //
 // Invariant: every sample is measured at every level, so no deficit depends on the level in use. A controller that saw only the
 // answers to users would oscillate:
@@ -44,32 +54,26 @@ type levelRecalls [exactEffortLevel]float64
 //  3. Users get 0.88 again until enough samples have shown it.
 type effortController struct {
 	level    int
-	deficits [exactEffortLevel]float64
+	deficits [exactEffortLevel]deficit
 }
 
 // newEffortController returns a controller that has just risen to level.
 func newEffortController(level int) effortController {
 	c := effortController{level: min(level, exactEffortLevel)}
 	for lowerLevel := range c.level {
-		c.deficits[lowerLevel] = maxDeficit
+		c.deficits[lowerLevel] = deficit{maxDeficit, maxDeficit}
 	}
 	return c
 }
 
-// addSample takes the sample's own target, and that of the index.
-func (c *effortController) addSample(recalls levelRecalls, targetRecall, indexTargetRecall float64) {
-	// Searches with a low target exceed it by far. At full weight, a few of them would hide the misses of all others.
-	weight := 1.0
-	if targetRecall < indexTargetRecall {
-		weight = (1 - indexTargetRecall) / (1 - targetRecall)
+func (c *effortController) addSample(recallsByLevel levelRecalls, targetRecall float64) {
+	for level, sampled := range recallsByLevel {
+		c.deficits[level].addSample(sampled, targetRecall)
 	}
-	for level, recall := range recalls {
-		c.deficits[level] = min(max(c.deficits[level]+weight*(targetRecall-recall), 0), maxDeficit)
-	}
-	for c.level < exactEffortLevel && c.deficits[c.level] == maxDeficit {
+	for c.level < exactEffortLevel && c.deficits[c.level].getLargerSum() == maxDeficit {
 		c.level++
 	}
-	for c.level > 0 && c.deficits[c.level-1] == 0 {
+	for c.level > 0 && c.deficits[c.level-1].getLargerSum() == 0 {
 		c.level--
 	}
 }
@@ -82,8 +86,8 @@ func raiseTargetRecall(targetRecall float64, level int) float64 {
 	return 1 - math.Ldexp(1-targetRecall, -level)
 }
 
-// RaiseEffort raises query.TargetRecall if searches of its kind would otherwise miss their target. The caller passes
-// the result to RecordSearch, in Answer.Effort.
+// RaiseEffort raises query.TargetRecall if searches of its class would otherwise miss their target. query.TopK is the
+// Answer.HitLimit. The caller passes the result to RecordSearch, in Answer.Effort.
 func (m *Meter) RaiseEffort(collectionID uint64, query *querypb.SearchRequest) Effort {
 	if m == nil || query.Exact {
 		return Effort{}
@@ -94,7 +98,8 @@ func (m *Meter) RaiseEffort(collectionID uint64, query *querypb.SearchRequest) E
 	if current == nil {
 		return Effort{}
 	}
-	effort := Effort{current.strata[getKind(query)].effort.level, cmp.Or(query.TargetRecall, current.targetRecall)}
+	targetRecall := cmp.Or(query.TargetRecall, current.targetRecall)
+	effort := Effort{m.getStratumLocked(current, classifySearch(query, targetRecall, current.targetRecall)).effort.level, targetRecall}
 	if effort.level > 0 {
 		query.TargetRecall = raiseTargetRecall(effort.targetRecall, effort.level)
 	}
@@ -102,20 +107,20 @@ func (m *Meter) RaiseEffort(collectionID uint64, query *querypb.SearchRequest) E
 }
 
 // updateEffort stores a new level in the index's metadata, so that a restart of the gateway does not bring the miss back.
-func (m *Meter) updateEffort(ctx context.Context, t task, recalls levelRecalls, targetRecall float64) {
-	current, kindName := t.measurement, kindNames[t.kind]
+func (m *Meter) updateEffort(ctx context.Context, t task, recallsByLevel levelRecalls, targetRecall float64) {
+	current, class := t.measurement, t.stratum.class
 	var previousLevel, level int
 	m.updateMeasurement(current, func() {
-		controller := &current.strata[t.kind].effort
+		controller := &t.stratum.effort
 		previousLevel = controller.level
-		controller.addSample(recalls, targetRecall, current.targetRecall)
+		controller.addSample(recallsByLevel, targetRecall)
 		level = controller.level
-		m.metrics.effortLevels.WithLabelValues(current.schema.Name, kindName).Set(float64(level))
+		m.metrics.effortLevels.WithLabelValues(current.schema.Name, kindNames[class.kind]).Set(float64(current.getMaxEffortLevel(class.kind)))
 	})
 	if level == previousLevel {
 		return
 	}
-	logger := m.config.Logger.With("collection", current.schema.Name, "kind", kindName, "effort_level", level)
+	logger := m.config.Logger.With("collection", current.schema.Name, "kind", class.getName(), "effort_level", level)
 	logger.Info("changed the effort of searches to follow their measured recall", "previous_effort_level", previousLevel)
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
@@ -123,10 +128,19 @@ func (m *Meter) updateEffort(ctx context.Context, t task, recalls levelRecalls, 
 		if index.EffortLevels == nil {
 			index.EffortLevels = map[string]uint32{}
 		}
-		index.EffortLevels[kindName] = uint32(level)
+		index.EffortLevels[class.getName()] = uint32(level)
 		return current.matchesIndex(index)
 	})
 	if err != nil {
 		logger.Warn("cannot store the effort level, so a gateway that starts must find it again", "error", err)
 	}
+}
+
+func (m *measurement) getMaxEffortLevel(kind int) (level int) {
+	for class, s := range m.strata {
+		if class.kind == kind {
+			level = max(level, s.effort.level)
+		}
+	}
+	return level
 }

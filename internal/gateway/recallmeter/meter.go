@@ -1,5 +1,5 @@
 // Package recallmeter measures the recall of the searches that a gateway answers. It samples them, and later compares
-// each merged answer with that of an exact search at low priority. While a kind of search misses its target, the meter raises
+// each merged answer with that of an exact search at low priority. While a class of search misses its target, the meter raises
 // the effort of those searches. journal/measured-recall.md and journal/recall-feedback.md have the alternatives.
 package recallmeter
 
@@ -22,28 +22,6 @@ import (
 
 // maxPendingBytes limits the samples of all collections. Beyond it, each stratum may hold one.
 const maxPendingBytes = 32 << 20
-
-// The kinds of search. A search with a filter and a grouping is grouped.
-const (
-	unfiltered = iota
-	filtered
-	grouped
-	// storedRows are the meter's own searches, which stand in until users have sent enough.
-	storedRows
-	kindCount
-)
-
-var kindNames = [kindCount]string{"unfiltered", "filtered", "grouped", "stored_rows"}
-
-func getKind(query *querypb.SearchRequest) int {
-	switch {
-	case query.GroupBy != "":
-		return grouped
-	case query.Filter != "":
-		return filtered
-	}
-	return unfiltered
-}
 
 // Catalog is the watched copy of the metadata.
 type Catalog interface {
@@ -78,7 +56,7 @@ type measurement struct {
 	schema       *metapb.Collection
 	indexID      uint64
 	targetRecall float64
-	strata       [kindCount]stratum
+	strata       map[searchClass]*stratum
 	// storedRowsDone is nil unless stored rows are requested. It is closed once they have been measured.
 	storedRowsDone chan struct{}
 	// storedRowsRequestedAt is the time of the latest request that was accepted.
@@ -109,18 +87,28 @@ func (m *Meter) getMeasurementLocked(collectionID uint64) *measurement {
 		current = nil
 	}
 	if current == nil && schema != nil && index.GetCodebook() != nil {
-		current = &measurement{schema: schema, indexID: index.Id, targetRecall: index.TargetRecall}
-		for kind, name := range kindNames {
-			current.strata[kind].effort = newEffortController(int(index.EffortLevels[name]))
-		}
+		current = &measurement{schema: schema, indexID: index.Id, targetRecall: index.TargetRecall, strata: map[searchClass]*stratum{}}
 		m.measurements[collectionID] = current
 	}
 	return current
 }
 
+// getStratumLocked creates the stratum of class if necessary. It starts with the stored effort level of the class, or else of its kind.
+func (m *Meter) getStratumLocked(current *measurement, class searchClass) *stratum {
+	if current.strata[class] == nil {
+		storedLevels := m.config.Catalog.GetState().Indexes[current.schema.Id].GetEffortLevels()
+		level, isStored := storedLevels[class.getName()]
+		if !isStored {
+			level = storedLevels[kindNames[class.kind]]
+		}
+		current.strata[class] = &stratum{class: class, effort: newEffortController(int(level))}
+	}
+	return current.strata[class]
+}
+
 func (m *Meter) removeMeasurementLocked(removed *measurement) {
-	for kind := range removed.strata {
-		for s := &removed.strata[kind]; len(s.pending) > 0; {
+	for _, s := range removed.strata {
+		for len(s.pending) > 0 {
 			m.removeSampleLocked(s)
 		}
 	}
@@ -144,20 +132,24 @@ func (m *Meter) removeSampleLocked(s *stratum) *sample {
 	return removed
 }
 
-// RecordSearch counts a search that allowed the index, and may copy it as a sample.
+// RecordSearch counts a search that allowed the index, and may copy it as a sample. query has passed RaiseEffort.
 func (m *Meter) RecordSearch(collectionID uint64, query *querypb.SearchRequest, answer Answer) {
 	if m == nil {
 		return
 	}
-	kind := getKind(query)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if current := m.getMeasurementLocked(collectionID); current != nil && current.strata[kind].countSearch(time.Now()) {
-		m.addSampleLocked(&current.strata[kind], newSample(query, answer, cmp.Or(answer.Effort.targetRecall, query.TargetRecall, current.targetRecall)))
+	current := m.getMeasurementLocked(collectionID)
+	if current == nil {
+		return
+	}
+	targetRecall := cmp.Or(answer.Effort.targetRecall, query.TargetRecall, current.targetRecall)
+	if s := m.getStratumLocked(current, classifySearch(query, targetRecall, current.targetRecall)); s.countSearch(time.Now()) {
+		m.addSampleLocked(s, newSample(query, answer, targetRecall))
 	}
 }
 
-// ListTallies returns the results of one collection, or of all if collectionID is 0.
+// ListTallies returns the results of each stratum of one collection, or of all if collectionID is 0.
 func (m *Meter) ListTallies(collectionID uint64) (tallies []*gatewaypb.RecallTally) {
 	if m == nil {
 		return nil
@@ -168,9 +160,9 @@ func (m *Meter) ListTallies(collectionID uint64) (tallies []*gatewaypb.RecallTal
 		if collectionID != 0 && id != collectionID {
 			continue
 		}
-		for kind := range current.strata {
-			if tally := current.strata[kind].sumResults(time.Now()); tally.SampleCount > 0 {
-				tally.CollectionId, tally.IndexId, tally.IndexTargetRecall, tally.Kind = id, current.indexID, current.targetRecall, kindNames[kind]
+		for class, s := range current.strata {
+			if tally := s.sumResults(time.Now()); tally.SampleCount > 0 {
+				tally.CollectionId, tally.IndexId, tally.IndexTargetRecall, tally.Kind = id, current.indexID, current.targetRecall, kindNames[class.kind]
 				tallies = append(tallies, tally)
 			}
 		}

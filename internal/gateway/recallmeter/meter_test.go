@@ -56,10 +56,12 @@ func TestRecallCountsTiesAndIgnoresLaterWrites(t *testing.T) {
 	} {
 		neighbors := buildAnswer(1, 1, 2, 3, 4).Hits
 		test.change(neighbors)
-		recall, hasNeighbors, err := newSample(&querypb.SearchRequest{}, buildAnswer(1, 1, 2, 3, 4), 0.95).computeRecall(neighbors, 1)
+		sampled := newSample(&querypb.SearchRequest{}, buildAnswer(1, 1, 2, 3, 4), 0.95)
+		sampled.earlierNeighbors = buildAnswer(1, 1, 2, 3, 4).Hits
+		measured, hasNeighbors, err := sampled.computeRecalls(neighbors, 1)
 		require.NoError(t, err)
 		require.True(t, hasNeighbors)
-		require.Equal(t, test.expected, recall, name)
+		require.Equal(t, recalls{test.expected, test.expected}, measured, name)
 	}
 }
 

@@ -3,6 +3,7 @@ package recallmeter
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -15,11 +16,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 )
 
-// Answer is the merged result of a search.
+// nearestCount is the number of neighbors that target_recall refers to.
+const nearestCount = 10
+
+// Answer is the merged result of a search. That of a hybrid search, or of one with rank_by, is its ranking by distance.
 type Answer struct {
 	// Hits ends with the requested page, and includes the earlier pages. An element is nil if no hit has that rank.
 	Hits []*querypb.Hit
-	// HitLimit is the request's offset plus its top_k.
+	// HitLimit is the request's offset plus its top_k, or its candidate_count.
 	HitLimit int
 	Position string
 	IsExact  bool
@@ -55,8 +59,8 @@ type sample struct {
 	position     string
 	targetRecall float64
 	takenAt      time.Time
-	// earlierHits are those of an earlier answer to the same search, so their rows are no later inserts.
-	earlierHits []sampledHit
+	// earlierNeighbors is nil, or the result of an exact search that has preceded the answer.
+	earlierNeighbors []*querypb.Hit
 	// ownKey is the row whose vector is the query, in a sample of stored rows. It is no neighbor.
 	ownKey string
 }
@@ -73,7 +77,11 @@ func newSample(query *querypb.SearchRequest, answer Answer, targetRecall float64
 	}
 	s.exactQuery = &querypb.SearchRequest{
 		Vector: slices.Clone(query.Vector), TopK: uint32(answer.HitLimit), Filter: strings.Clone(query.Filter),
-		GroupBy: strings.Clone(query.GroupBy), GroupSize: query.GroupSize, Exact: true, IsBackground: true, OmitAttributes: true,
+		Exact: true, IsBackground: true, OmitAttributes: true,
+	}
+	// A ranking of candidates has no groups.
+	if query.Reranking == nil {
+		s.exactQuery.GroupBy, s.exactQuery.GroupSize = strings.Clone(query.GroupBy), query.GroupSize
 	}
 	if query.MaxDistance != nil {
 		s.maxDistance = new(*query.MaxDistance)
@@ -120,70 +128,83 @@ func (s *sample) decodeLaterWrites(shardCount uint32) (isLaterWrite func(*queryp
 	}, nil
 }
 
-// hasChangedHits reports whether neighbors show that a hit of the answer has since been written or removed.
+// hasChangedRows reports whether neighbors show that one of them has been written since the answer, or that a hit has been removed.
 //
-// Invariant: what a caller does with its hits does not change the measured recall. The rows that are left are no fair sample:
+// Invariant: writes do not change the measured recall. The rows that are left unchanged are no fair sample:
 //
 //  1. A search returns nine of its ten neighbors, and the caller updates or deletes each hit.
 //  2. The only unchanged neighbor is the missed one, so the recall appears to be 0.
-//  3. A search without a miss has no unchanged neighbor and does not count, so the effort rises and never falls.
-func (s *sample) hasChangedHits(neighbors []*querypb.Hit, shardCount uint32) (bool, error) {
+//  3. If the missed neighbor is instead the one with a busy view counter, the recall appears to be 1.
+func (s *sample) hasChangedRows(neighbors []*querypb.Hit, shardCount uint32) (bool, error) {
 	isLaterWrite, err := s.decodeLaterWrites(shardCount)
 	if err != nil {
 		return false, err
 	}
-	neighborsByKeyHash := make(map[uint64]*querypb.Hit, len(neighbors))
+	isNeighbor := make(map[uint64]bool, len(neighbors))
 	for _, neighbor := range neighbors {
-		neighborsByKeyHash[xxhash.Sum64String(neighbor.Key)] = neighbor
+		isNeighbor[xxhash.Sum64String(neighbor.Key)] = true
 	}
-	return slices.ContainsFunc(s.hits, func(hit sampledHit) bool {
-		if neighbor := neighborsByKeyHash[hit.keyHash]; neighbor != nil {
-			return isLaterWrite(neighbor)
-		}
+	return slices.ContainsFunc(neighbors, isLaterWrite) || slices.ContainsFunc(s.hits, func(hit sampledHit) bool {
 		// An unchanged hit is absent only if nearer rows have displaced it.
-		return len(neighbors) < int(s.exactQuery.TopK) || hit.distance < neighbors[len(neighbors)-1].Distance
+		return !isNeighbor[hit.keyHash] && (len(neighbors) < int(s.exactQuery.TopK) || hit.distance < neighbors[len(neighbors)-1].Distance)
 	}), nil
 }
 
-// computeRecall returns the share of the neighbors that the answer has, or has a tie of. It ignores a neighbor that may
-// have been inserted after the answer's position. Without neighbors, it is 1.
-func (s *sample) computeRecall(neighbors []*querypb.Hit, shardCount uint32) (recall float64, hasNeighbors bool, err error) {
+// recalls describes one answer. Users get the report of nearest, which target_recall promises. The effort also follows all, because
+// later pages and rankings of candidates depend on the distant hits.
+type recalls struct {
+	// nearest is the recall of the first nearestCount neighbors, and all that of every neighbor up to the Answer.HitLimit.
+	nearest, all float64
+}
+
+// computeRecalls ignores a neighbor that may have been inserted after the answer's position, whether or not the answer has its key.
+// Without neighbors, the recalls are 1.
+func (s *sample) computeRecalls(neighbors []*querypb.Hit, shardCount uint32) (_ recalls, hasNeighbors bool, _ error) {
 	if len(neighbors) == 0 {
-		return 1, false, nil
+		return recalls{1, 1}, false, nil
 	}
 	isLaterWrite, err := s.decodeLaterWrites(shardCount)
 	if err != nil {
-		return 0, false, err
+		return recalls{}, false, err
+	}
+	precedesAnswer := make(map[string]bool, len(s.earlierNeighbors))
+	for _, neighbor := range s.earlierNeighbors {
+		precedesAnswer[neighbor.Key] = !isLaterWrite(neighbor)
 	}
 	unmatchedHits := make(map[uint64]float32, len(s.hits))
 	for _, hit := range s.hits {
 		unmatchedHits[hit.keyHash] = hit.distance
 	}
-	isEarlierHit := make(map[uint64]bool, len(s.earlierHits))
-	for _, hit := range s.earlierHits {
-		isEarlierHit[hit.keyHash] = true
-	}
-	expectedCount, missedCounts := 0, map[float32]int{}
+	var expected []*querypb.Hit
 	for _, neighbor := range neighbors {
-		keyHash := xxhash.Sum64String(neighbor.Key)
-		_, isHit := unmatchedHits[keyHash]
-		delete(unmatchedHits, keyHash)
-		if neighbor.Key == s.ownKey || !isHit && !isEarlierHit[keyHash] && isLaterWrite(neighbor) {
-			continue
+		if neighbor.Key != s.ownKey && (!isLaterWrite(neighbor) || precedesAnswer[neighbor.Key]) {
+			expected = append(expected, neighbor)
+		} else {
+			delete(unmatchedHits, xxhash.Sum64String(neighbor.Key))
 		}
-		if expectedCount++; !isHit {
+	}
+	if len(expected) == 0 {
+		return recalls{1, 1}, false, nil
+	}
+	return recalls{computeRecall(expected[:min(len(expected), nearestCount)], unmatchedHits), computeRecall(expected, unmatchedHits)}, true, nil
+}
+
+// computeRecall returns the share of expected that the hits have, or have a tie of. distancesByKeyHash describes the hits.
+func computeRecall(expected []*querypb.Hit, distancesByKeyHash map[uint64]float32) float64 {
+	unmatchedHits, missedCounts := maps.Clone(distancesByKeyHash), map[float32]int{}
+	for _, neighbor := range expected {
+		keyHash := xxhash.Sum64String(neighbor.Key)
+		if _, isHit := unmatchedHits[keyHash]; !isHit {
 			missedCounts[neighbor.Distance]++
 		}
+		delete(unmatchedHits, keyHash)
 	}
 	for _, distance := range unmatchedHits {
 		missedCounts[distance]--
 	}
-	foundCount := expectedCount
+	foundCount := len(expected)
 	for _, count := range missedCounts {
 		foundCount -= max(0, count)
 	}
-	if expectedCount == 0 {
-		return 1, false, nil
-	}
-	return float64(foundCount) / float64(expectedCount), true, nil
+	return float64(foundCount) / float64(len(expected))
 }

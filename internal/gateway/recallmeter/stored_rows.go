@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// storedRowCount rows serve as queries for storedRowTopK neighbors each.
-	storedRowCount, storedRowTopK = 100, 10
+	// storedRowCount rows serve as queries.
+	storedRowCount = 100
 	// storedRowsRetryDelay separates the attempts on a collection that yields no result, such as an empty one.
 	storedRowsRetryDelay = 10 * time.Second
 )
@@ -28,6 +28,8 @@ func (m *Meter) MeasureStoredRows(collectionID uint64) <-chan struct{} {
 	}
 	if current.storedRowsDone == nil && time.Since(current.storedRowsRequestedAt) >= storedRowsRetryDelay {
 		current.storedRowsDone, current.storedRowsRequestedAt, current.needsStoredRows = make(chan struct{}), time.Now(), true
+		// Run finds its tasks among the strata.
+		m.getStratumLocked(current, searchClass{kind: storedRows})
 		m.wakeup.Notify()
 	}
 	return current.storedRowsDone
@@ -49,14 +51,14 @@ func (m *Meter) sampleStoredRows(ctx context.Context, searcher Searcher, current
 		return err
 	}
 	for key, vector := range vectorsByKey {
-		query := &querypb.SearchRequest{Vector: vector, TopK: storedRowTopK + 1, IsBackground: true, OmitAttributes: true}
+		query := &querypb.SearchRequest{Vector: vector, TopK: nearestCount + 1, IsBackground: true, OmitAttributes: true}
 		answer, err := searcher.FindHits(ctx, current.schema, query)
 		if err != nil {
 			return err
 		}
 		added := newSample(query, answer, current.targetRecall)
 		added.ownKey = key
-		m.updateMeasurement(current, func() { m.addSampleLocked(&current.strata[storedRows], added) })
+		m.updateMeasurement(current, func() { m.addSampleLocked(m.getStratumLocked(current, searchClass{kind: storedRows}), added) })
 	}
 	return nil
 }

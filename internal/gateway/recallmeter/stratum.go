@@ -18,8 +18,9 @@ const (
 	maxResultAge         = time.Hour
 )
 
-// stratum holds the searches of one kind in one collection, so that a rare kind gets as many samples as a common one.
+// stratum holds the searches of one class in one collection, so that a rare class gets as many samples as a common one.
 type stratum struct {
+	class searchClass
 	// searchCount decays exponentially. It was last updated at countedAt.
 	searchCount float64
 	countedAt   time.Time

@@ -40,7 +40,7 @@ func newMetrics(factory promauto.Factory) metrics {
 		return counters
 	}
 	effortLevels := factory.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "veclog_gateway_recall_effort_level", Help: "Number of times that the gateway halves the allowed misses of searches, so that they reach their target. At 6 they are exact.",
+		Name: "veclog_gateway_recall_effort_level", Help: "Greatest number of times that the gateway halves the allowed misses of searches of a kind, so that they reach their target. At 6 they are exact.",
 	}, []string{"collection", "kind"})
 	effortLevels.WithLabelValues("", "")
 	return metrics{
@@ -55,7 +55,7 @@ func newMetrics(factory promauto.Factory) metrics {
 
 type task struct {
 	measurement *measurement
-	kind        int
+	stratum     *stratum
 }
 
 // Run compares one batch of samples at a time until ctx ends. Every stratum of every collection gets a turn in each round.
@@ -121,9 +121,9 @@ func (m *Meter) listTasks() (tasks []task) {
 			m.removeMeasurementLocked(current)
 			continue
 		}
-		for kind := range current.strata {
-			if len(current.strata[kind].pending) > 0 || kind == storedRows && current.storedRowsDone != nil {
-				tasks = append(tasks, task{current, kind})
+		for class, s := range current.strata {
+			if len(s.pending) > 0 || class.kind == storedRows && current.storedRowsDone != nil {
+				tasks = append(tasks, task{current, s})
 			}
 		}
 	}
@@ -140,7 +140,7 @@ func (m *Meter) updateMeasurement(current *measurement, update func()) {
 }
 
 func (m *Meter) runTask(ctx context.Context, searcher Searcher, t task) {
-	current, s := t.measurement, &t.measurement.strata[t.kind]
+	current, s := t.measurement, t.stratum
 	var batch []*comparison
 	var needsStoredRows bool
 	m.updateMeasurement(current, func() {
@@ -149,7 +149,7 @@ func (m *Meter) runTask(ctx context.Context, searcher Searcher, t task) {
 				batch = append(batch, &comparison{sample: removed})
 			}
 		}
-		if len(batch) == 0 && t.kind == storedRows {
+		if len(batch) == 0 && s.class.kind == storedRows {
 			if needsStoredRows, current.needsStoredRows = current.needsStoredRows, false; !needsStoredRows {
 				current.finishStoredRows()
 			}
@@ -158,7 +158,7 @@ func (m *Meter) runTask(ctx context.Context, searcher Searcher, t task) {
 	m.metrics.collectionNames[current.schema.Id] = current.schema.Name
 	countFailure := func(err error) {
 		if err != nil {
-			m.metrics.failures.WithLabelValues(current.schema.Name, kindNames[t.kind]).Inc()
+			m.metrics.failures.WithLabelValues(current.schema.Name, kindNames[s.class.kind]).Inc()
 		}
 	}
 	if needsStoredRows {
@@ -175,15 +175,16 @@ func (m *Meter) runTask(ctx context.Context, searcher Searcher, t task) {
 
 // recordComparison records the recall of the answer that the user got, and passes its recall at each level to the effortController.
 func (m *Meter) recordComparison(ctx context.Context, searcher Searcher, t task, compared *comparison) error {
-	schema, s := t.measurement.schema, &t.measurement.strata[t.kind]
+	schema, s := t.measurement.schema, t.stratum
 	if compared.err != nil {
 		m.updateMeasurement(t.measurement, func() { s.addResult(result{measuredAt: time.Now(), isFailed: true}) })
 		return compared.err
 	}
-	recall, hasNeighbors, err := compared.computeRecall(compared.neighbors, schema.ShardCount)
+	sampled, hasNeighbors, err := compared.computeRecalls(compared.neighbors, schema.ShardCount)
 	if err != nil || !hasNeighbors && compared.exactQuery != nil {
 		return err
 	}
+	recall := sampled.nearest
 	if compared.isExact {
 		// The compared hits may be those of a repeated search at a lower level.
 		recall = 1
@@ -191,15 +192,15 @@ func (m *Meter) recordComparison(ctx context.Context, searcher Searcher, t task,
 	m.updateMeasurement(t.measurement, func() {
 		s.addResult(result{recall: recall, targetRecall: compared.targetRecall, measuredAt: time.Now(), isExact: compared.exactQuery == nil})
 	})
-	m.metrics.samples.WithLabelValues(schema.Name, kindNames[t.kind]).Inc()
-	m.metrics.recallSums.WithLabelValues(schema.Name, kindNames[t.kind]).Add(recall)
-	m.metrics.targetSums.WithLabelValues(schema.Name, kindNames[t.kind]).Add(compared.targetRecall)
-	if t.kind == storedRows {
+	m.metrics.samples.WithLabelValues(schema.Name, kindNames[s.class.kind]).Inc()
+	m.metrics.recallSums.WithLabelValues(schema.Name, kindNames[s.class.kind]).Add(recall)
+	m.metrics.targetSums.WithLabelValues(schema.Name, kindNames[s.class.kind]).Add(compared.targetRecall)
+	if s.class.kind == storedRows {
 		return nil
 	}
-	recalls, err := compared.measureLevels(ctx, searcher, schema)
+	recallsByLevel, err := compared.measureLevels(ctx, searcher, schema)
 	if err == nil {
-		m.updateEffort(ctx, t, recalls, compared.targetRecall)
+		m.updateEffort(ctx, t, recallsByLevel, compared.targetRecall)
 	}
 	return err
 }

@@ -37,7 +37,9 @@ func (h nodeHits) isScanned() bool {
 
 // searchResult is the merged answer of the query nodes.
 type searchResult struct {
-	hits                      []*querypb.Hit
+	hits []*querypb.Hit
+	// nearestHits is hits, or with reranking the candidates of the ranking by distance.
+	nearestHits               []*querypb.Hit
 	position                  string
 	isApproximate, lacksLists bool
 	// mayOmitMatches means that rank_by had candidate_count rows to reorder, so that a further match could have a higher score.
@@ -78,7 +80,8 @@ type hitRead struct {
 	reranking *querypb.Reranking
 	// hits is the merge of the latest responses.
 	hits []*querypb.Hit
-	// mayOmitMatches is that of searchResult.
+	// nearestHits and mayOmitMatches are those of searchResult.
+	nearestHits    []*querypb.Hit
 	mayOmitMatches bool
 }
 
@@ -131,6 +134,7 @@ func (h *hitRead) mergeResponses(responses []nodeHits) fanout.SendFunc[nodeHits]
 	}
 	var isComplete bool
 	if h.hits, isComplete = mergeHits(lists, h.topK, int(h.query.GroupSize)); isComplete {
+		h.nearestHits = h.hits
 		return nil
 	}
 	h.asksForAllHits = true
@@ -158,7 +162,7 @@ func (r *reader) findBestHits(ctx context.Context, route *fanout.ReadRoute, quer
 		read.AcceptsProbeSet, read.QueryHash = true, xxhash.Sum64(vector.AsBytes(query.Vector))
 	}
 	responses, position, err := fanout.ReadShards(ctx, r.Reader, route, read)
-	result := searchResult{hits: hits.hits, position: position, mayOmitMatches: hits.mayOmitMatches, isScanned: true}
+	result := searchResult{hits: hits.hits, nearestHits: hits.nearestHits, position: position, mayOmitMatches: hits.mayOmitMatches, isScanned: true}
 	var planningWait time.Duration
 	for _, response := range responses {
 		result.isApproximate = result.isApproximate || response.IsApproximate

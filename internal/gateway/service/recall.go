@@ -92,5 +92,5 @@ func (r recallSearcher) ReadRandomRows(ctx context.Context, schema *metapb.Colle
 }
 
 func (s searchResult) buildAnswer(hitLimit int) recallmeter.Answer {
-	return recallmeter.Answer{Hits: s.hits, HitLimit: hitLimit, Position: s.position, IsExact: !s.isApproximate}
+	return recallmeter.Answer{Hits: s.nearestHits, HitLimit: hitLimit, Position: s.position, IsExact: !s.isApproximate}
 }

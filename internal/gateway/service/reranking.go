@@ -128,11 +128,8 @@ func decodeCandidates(responses []nodeHits) (all []*candidate, vectorRankings, t
 	return all, vectorRankings, textRankings
 }
 
-// fuseRankings merges each ranking over the collection to candidateCount rows, and returns their union by descending fused score.
-// A search with only one ranking keeps the order of that.
-func fuseRankings(vectorRankings, textRankings []nodeRanking, candidateCount int) (fused []*candidate, isComplete bool) {
-	vectorRows, hasVectorRows := mergeRanking(vectorRankings, candidateCount, func(left, right *candidate) int { return compareHits(left.Hit, right.Hit) })
-	textRows, hasTextRows := mergeRanking(textRankings, candidateCount, orderByScore(func(row *candidate) float64 { return float64(row.textScore) }))
+// fuseRankings returns the union of two rankings of the collection by descending fused score. If one is empty, the other keeps its order.
+func fuseRankings(vectorRows, textRows []*candidate) (fused []*candidate) {
 	for _, rows := range [...][]*candidate{vectorRows, textRows} {
 		for index, row := range rows {
 			if row.fusedScore == 0 {
@@ -142,7 +139,7 @@ func fuseRankings(vectorRankings, textRankings []nodeRanking, candidateCount int
 		}
 	}
 	slices.SortFunc(fused, orderByScore(func(row *candidate) float64 { return row.fusedScore }))
-	return fused, hasVectorRows && hasTextRows
+	return fused
 }
 
 // mergeCandidates is mergeResponses for a search with reranking.
@@ -150,11 +147,17 @@ func (h *hitRead) mergeCandidates(responses []nodeHits) fanout.SendFunc[nodeHits
 	query := h.query
 	rows, vectorRankings, textRankings := decodeCandidates(responses)
 	if !query.Reranking.RanksAllMatches {
-		var isComplete bool
-		if rows, isComplete = fuseRankings(vectorRankings, textRankings, h.topK); !isComplete {
+		vectorRows, hasVectorRows := mergeRanking(vectorRankings, h.topK, func(left, right *candidate) int { return compareHits(left.Hit, right.Hit) })
+		textRows, hasTextRows := mergeRanking(textRankings, h.topK, orderByScore(func(row *candidate) float64 { return float64(row.textScore) }))
+		if !hasVectorRows || !hasTextRows {
 			h.asksForAllHits = true
 			return h.sendCall
 		}
+		h.nearestHits = make([]*querypb.Hit, len(vectorRows))
+		for index, row := range vectorRows {
+			h.nearestHits[index] = row.Hit
+		}
+		rows = fuseRankings(vectorRows, textRows)
 		// The text ranking ignores max_distance.
 		rows = slices.DeleteFunc(rows, func(row *candidate) bool { return query.MaxDistance != nil && row.Distance > *query.MaxDistance })
 		// A fusion keeps all rows of both rankings, so that group_by has them. rank_by reorders only the best.

@@ -119,10 +119,9 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 	if request.GroupBy != "" {
 		query.GroupBy, query.GroupSize = request.GroupBy, cmp.Or(request.GetGroupSize(), 1)
 	}
-	rankingLength := offset + topK
+	query.TopK = uint32(max(offset+topK, countCandidates(request.SearchRequest)))
 	if isReranked(request.SearchRequest) {
 		query.Reranking = &querypb.Reranking{RankBy: request.RankBy, HitCount: uint32(offset + topK), RanksAllMatches: ranksAllMatches(request.SearchRequest)}
-		rankingLength = max(rankingLength, countCandidates(request.SearchRequest))
 	}
 	var trace *fanout.Trace
 	effort := r.RecallMeter.RaiseEffort(route.Schema.Id, query)
@@ -139,7 +138,7 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 		if request.Profile {
 			ctx, trace = fanout.StartTrace(ctx)
 		}
-		best, err = r.findBestHits(ctx, route, query, rankingLength, fanout.Query[nodeHits]{
+		best, err = r.findBestHits(ctx, route, query, int(query.TopK), fanout.Query[nodeHits]{
 			Shards: route.AllShards, Rows: reservation, ExpectedWait: permit.ExpectedWait, IsRefusable: !request.isInBatch,
 		})
 		return err
@@ -153,8 +152,8 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 	if best.isQueryVectorOutdated {
 		return nil, "", errQueryVectorOutdated
 	}
-	if r.usesIndex(route, query.Exact) && query.Reranking == nil {
-		answer := best.buildAnswer(offset + topK)
+	if r.usesIndex(route, query.Exact) {
+		answer := best.buildAnswer(int(query.TopK))
 		answer.Effort = effort
 		r.RecallMeter.RecordSearch(route.Schema.Id, query, answer)
 	}
