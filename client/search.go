@@ -62,7 +62,7 @@ type Hit struct {
 type SearchResult struct {
 	Hits     []Hit  `json:"hits"`
 	Position string `json:"position"`
-	// Exact is false if the index was used, so that Hits may omit a neighbor.
+	// Exact is false if the index was used or the rows for RankBy reached CandidateCount, so that Hits may omit a better row.
 	Exact bool `json:"exact"`
 	// NextPageToken is the Query.PageToken for the next page. It does not tell whether more hits exist.
 	NextPageToken string `json:"next_page_token"`

@@ -5824,7 +5824,7 @@ type SearchResponse struct {
 	// Ordered by descending score with text or rank_by, and otherwise by distance. Ties are ordered by key.
 	Hits     []*Hit `protobuf:"bytes,1,rep,name=hits,proto3" json:"hits,omitempty"`
 	Position string `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	// False if the index was used, so that hits may omit a neighbor.
+	// False if the index was used or the rows for rank_by reached candidate_count, so that hits may omit a better row.
 	Exact bool `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`
 	// The page_token for the next page. It does not tell whether more hits exist.
 	NextPageToken string `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
