@@ -195,7 +195,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 
 | Entry | Subject | Status |
 |---|---|---|
-| [mirror-protocol](mirror-protocol.md) | The mirror, its write fence and the alias switch | The switch is superseded by write-state-machine |
+| [mirror-protocol](mirror-protocol.md) | The mirror and its write fence; its switch is superseded | Current |
 | [write-state-machine](write-state-machine.md) | Who may change which copy accepts writes, and the model test of that | Current |
 | [placement](placement.md) | The coordinator's greedy planner | Current |
 | [meta-membership](meta-membership.md) | Bootstrap and rejoining of meta nodes | Current |

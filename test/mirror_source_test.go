@@ -132,7 +132,7 @@ func TestStatusReportsAStoppedMirror(t *testing.T) {
 	killed.kill()
 	harness.WaitUntil(t, "the status reports the mirror", func() bool { return strings.Contains(listProblems(t, c.Client), "to the standby stopped has stopped") })
 	require.NotContains(t, listProblems(t, c.Client), "standby running")
-	require.Equal(t, 1.0, c.SumMetric("meta", "veclog_cluster_mirror_stopped"))
+	require.Equal(t, 1.0, c.SumMetric("meta", "veclog_cluster_stopped_mirrors"))
 	startMirror(t, c, "source", "stopped").waitUntilCaughtUp()
 	require.NotContains(t, listProblems(t, c.Client), "has stopped")
 }

@@ -59,7 +59,8 @@ func requireWritesRefused(t *testing.T, c *client.Client, name string, code code
 func TestRetryKeepsItsOutcomeInEveryStepOfASwitch(t *testing.T) {
 	t.Parallel()
 	c, ctx := harness.StartCluster(t, smallClusterConfig), harness.NewContext(t)
-	source, successor := createMirrorSource(t, c.Client, "v1"), createMirrorSource(t, c.Client, "v2")
+	source := createMirrorSource(t, c.Client, "v1")
+	createMirrorSource(t, c.Client, "v2")
 	setAlias(t, c.Client, "photos", "v1")
 	insertRows(t, c.Client, "photos", client.Row{Key: "a", Vector: []float32{1, 1}, Version: 2})
 	pinned := client.WithExpectedID(source.ID)
@@ -72,7 +73,7 @@ func TestRetryKeepsItsOutcomeInEveryStepOfASwitch(t *testing.T) {
 	}
 	first := resend()
 
-	successor = setWriteMode(t, c.Client, "v2", client.Standby, source)
+	successor := setWriteMode(t, c.Client, "v2", client.Standby, source)
 	source = setWriteMode(t, c.Client, "v1", client.Fenced, successor)
 	requireProblem := func(expected string) {
 		report, err := c.Client.GetStatus(ctx)

@@ -46,11 +46,11 @@ groups:
           summary: "A collection has no placement"
           runbook: docs/monitoring.md#veclogcollectionunplaced
       - alert: VeclogMirrorStopped
-        expr: max by (job, collection) (veclog_cluster_mirror_stopped) > 0
+        expr: max by (job) (veclog_cluster_stopped_mirrors) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "The mirror or the switch of {{ $labels.collection }} has stopped"
+          summary: "A mirror has stopped"
           runbook: docs/monitoring.md#veclogmirrorstopped
       - alert: VeclogMovesStuck
         expr: max by (job) (veclog_cluster_moves) > 0 and sum by (job) (increase(veclog_coordinator_placement_writes_total[30m])) == 0

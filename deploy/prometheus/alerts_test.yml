@@ -89,12 +89,12 @@ tests:
         exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "A collection has no placement", runbook: "docs/monitoring.md#veclogcollectionunplaced"}}]
   - interval: 1m
     input_series:
-      - {series: 'veclog_cluster_mirror_stopped{instance="n", collection="photos"}', values: 0x5 1x60}
+      - {series: 'veclog_cluster_stopped_mirrors{instance="n"}', values: 0x5 1x60}
     alert_rule_test:
       - {alertname: VeclogMirrorStopped, eval_time: 7m}
       - alertname: VeclogMirrorStopped
         eval_time: 8m
-        exp_alerts: [{exp_labels: {collection: photos, severity: warning}, exp_annotations: {summary: "The mirror or the switch of photos has stopped", runbook: "docs/monitoring.md#veclogmirrorstopped"}}]
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "A mirror has stopped", runbook: "docs/monitoring.md#veclogmirrorstopped"}}]
   - interval: 1m
     input_series:
       - {series: 'veclog_log_refused_rows_total{reason="disk_space"}', values: 0x4 0+9x60}

@@ -395,7 +395,7 @@ The [journal](../README.md) has the design decisions.
 | [mirror-empties-only-copy](mirror-empties-only-copy.md) | A mirror emptied the only good copy | Fixed |
 | [write-state-changed-late](write-state-changed-late.md) | A switch, a recovery or a late call left two writable copies, or none | Fixed |
 | [switch-without-flush](switch-without-flush.md) | A switch lost rows that a flush had confirmed | Fixed |
-| [write-repeated-across-switch](write-repeated-across-switch.md) | A resent or late write applied again across a switch | Partly fixed; open between clusters |
+| [write-repeated-across-switch](write-repeated-across-switch.md) | A resent or late write applied again across a switch | Open between clusters and after a purge |
 | [retired-collection-answers](retired-collection-answers.md) | A retired collection answered as if it were current | Fixed |
 | [standby-with-other-settings](standby-with-other-settings.md) | A standby had another metric or outdated indexes | Fixed |
 | [switch-strands-writes](switch-strands-writes.md) | Writes stayed refused after a switch, and nothing reported a stopped mirror | Fixed |

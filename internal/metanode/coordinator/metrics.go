@@ -16,8 +16,7 @@ var (
 	nodeLiveMetric = prometheus.NewDesc("veclog_cluster_node_live", "1 if a node that is not drained has a lease.", []string{"node", "role"}, nil)
 	movesMetric    = prometheus.NewDesc("veclog_cluster_moves", "Replicas that are being moved.", []string{"role"}, nil)
 	unplacedMetric = prometheus.NewDesc("veclog_cluster_unplaced_collections", "Collections that wait for enough log nodes.", nil, nil)
-	stoppedMetric  = prometheus.NewDesc("veclog_cluster_mirror_stopped", "1 if the mirror of a standby has copied nothing for 30 s, or has left a switch unfinished.",
-		[]string{"collection"}, nil)
+	stoppedMetric  = prometheus.NewDesc("veclog_cluster_stopped_mirrors", "Mirrors that have copied nothing for 30 s, or have left a move unfinished.", nil, nil)
 )
 
 // catalogCollector derives cluster-wide gauges from the catalog at each scrape.
@@ -41,11 +40,13 @@ func (c catalogCollector) Collect(metrics chan<- prometheus.Metric) {
 			sendGauge(nodeLiveMetric, convertBool(state.LiveNodes[name]), name, record.Role)
 		}
 	}
-	for name, collection := range state.CollectionsByName {
-		if stored := state.WriteStates[collection.Id]; stored.GetPeerId() != 0 {
-			sendGauge(stoppedMetric, convertBool(stored.IsMirrorStopped || stored.Mode == writestate.Retired && stored.IsSwitching), name)
+	stoppedCount := 0
+	for id, stored := range state.WriteStates {
+		if !state.IsDropped(id) && (stored.IsMirrorStopped || stored.Mode == writestate.Retired && stored.IsSwitching) {
+			stoppedCount++
 		}
 	}
+	sendGauge(stoppedMetric, stoppedCount)
 	var logTotal, queryTotal int
 	for _, current := range state.Placements {
 		logMoveCount, queryMoveCount := placement.CountMoves(current)
