@@ -2,7 +2,9 @@ package test
 
 import (
 	"context"
+	"errors"
 	"io"
+	"net"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
@@ -226,4 +229,37 @@ func TestCheckpointNamesItsEntryInTheLog(t *testing.T) {
 	require.Equal(t, after.LastTerm, current.CheckpointEntry.Term)
 	require.Greater(t, current.CheckpointEntry.Index, before.LastIndex)
 	require.LessOrEqual(t, current.CheckpointEntry.Index, after.LastIndex)
+}
+
+func TestRecoverRefusesToGiveUpALogNodeThatOnlyItCannotReach(t *testing.T) {
+	t.Parallel()
+	cluster, model := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1}), versionModel{}
+	cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1, SealInterval: manualSealInterval})
+	model.insertRange(t, cluster.Client, 0, 100, 1)
+	store, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
+	require.NoError(t, err)
+	recovery := newRecoveryCluster(t, cluster, store)
+	recovery.Connections = rpc.NewPool(grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return nil, errors.New("no route") }))
+	defer recovery.Connections.Close()
+	_, err = recovery.PlanRecovery(harness.NewContext(t), "test")
+	require.ErrorContains(t, err, "is running, but did not answer this command")
+	model.requireContents(t, cluster.Client)
+}
+
+func TestFlushNodeRefusesACopyOfTheStore(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
+	collection := cluster.CreateCollection(client.Collection{ShardCount: 1})
+	collection.InsertKeys(0, 100)
+	collection.Flush()
+	cluster.StopNodes("flush")
+	copyURL := copyStore(t, filepath.Join(cluster.DataDirectory, "objects"))
+	requireRefusal := func(witnessRole string) {
+		_, err := harness.RunCommand(t, "node", "flush", "--name=misconfigured", "--data-dir", t.TempDir(),
+			"--meta-endpoints", cluster.GetMetaEndpoints()[0], "--object-store", copyURL)
+		require.Regexp(t, witnessRole+`-\d cannot find an object that this node has written`, err)
+	}
+	requireRefusal("query")
+	cluster.StartNodes("flush")
+	requireRefusal("flush")
 }

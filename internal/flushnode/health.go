@@ -20,6 +20,9 @@ const ownShardOperation = "own_shard"
 func (n *flushNode) registerHealthReporters() {
 	n.runtime.ReportUnreachableNodes(metapb.RoleLog)
 	n.runtime.ReportObjectStore(func(ctx context.Context) error { return bucket.ProbeWrite(ctx, n.storage.store) })
+	n.runtime.HasStartProbe = func(ctx context.Context, id string) (bool, error) {
+		return bucket.HasStartProbe(ctx, n.storage.store, id)
+	}
 	n.runtime.AddReadinessCheck(func(context.Context) error {
 		if !n.storage.state.IsUp() {
 			return errors.New("the object store is unreachable: see veclog status")

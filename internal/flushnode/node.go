@@ -162,6 +162,9 @@ func (n *flushNode) claimBucket(ctx context.Context) error {
 		if err := bucket.Claim(ctx, n.environment.Store, state.ClusterID, state.FeatureVersion, n.runtime.Meta); err != nil {
 			return err
 		}
+		if err := n.checkStoreIsShared(ctx); err != nil {
+			return err
+		}
 		if err := n.checkMetadataIsCurrent(ctx); err != nil {
 			return err
 		}

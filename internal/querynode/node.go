@@ -82,6 +82,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	runtime.MonitorDataDirectory(ctx)
 	runtime.ReportUnreachableNodes(metapb.RoleLog)
 	runtime.ReportObjectStore(func(ctx context.Context) error { return bucket.ProbeRead(ctx, objects) })
+	runtime.HasStartProbe = func(ctx context.Context, id string) (bool, error) { return bucket.HasStartProbe(ctx, objects, id) }
 	if err := runtime.ServeUnready(); err != nil {
 		return err
 	}

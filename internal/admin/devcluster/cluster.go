@@ -104,8 +104,7 @@ func (c *Cluster) startAllNodes(ctx context.Context) (err error) {
 	if c.layout, err = readLayout(c.config.DataDirectory); err != nil {
 		return err
 	}
-	c.layout.ObjectStore = cmp.Or(c.config.ObjectStore, c.layout.ObjectStore)
-	if err := c.layout.claimObjectStore(c.config.DataDirectory); err != nil {
+	if err := c.layout.claimObjectStore(c.config); err != nil {
 		return err
 	}
 	if err := c.acquireStoredPorts(ctx); err != nil {

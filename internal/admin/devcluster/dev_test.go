@@ -136,6 +136,17 @@ func TestKillingDevLeavesNoNodeRunning(t *testing.T) {
 	waitUntilDown(t, file.Nodes...)
 }
 
+// A node that has restarted itself has no parent-death signal, like this one.
+func TestNodeExitsOnceItsSupervisorIsNotItsParent(t *testing.T) {
+	t.Parallel()
+	command := exec.CommandContext(t.Context(), os.Args[0], "node", "gateway", "--name=gateway", "--data-dir", t.TempDir(),
+		"--meta-endpoints=127.0.0.1:1", "--http-address=127.0.0.1:0", "--grpc-address=127.0.0.1:0")
+	command.Env = append(os.Environ(), "VECLOG_SUPERVISOR_PID=-1")
+	output, err := command.CombinedOutput()
+	require.EqualError(t, err, "exit status 1")
+	require.NotContains(t, string(output), "veclog:")
+}
+
 func TestStartReportsWhyANodeExited(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -25,8 +25,10 @@ type layout struct {
 	// ObjectStore is empty for the default, so that the directory can be moved.
 	ObjectStore string `json:"object_store,omitempty"`
 	// DataDirectory is where the cluster last ran. It is empty if ObjectStore is.
-	DataDirectory string       `json:"data_directory,omitempty"`
-	Nodes         []nodeLayout `json:"nodes"`
+	DataDirectory string `json:"data_directory,omitempty"`
+	// DirectoryInode is that of DataDirectory. A rename keeps it, and a copy has another.
+	DirectoryInode uint64       `json:"directory_inode,omitempty"`
+	Nodes          []nodeLayout `json:"nodes"`
 	// AddressGeneration counts the changes of ports.
 	AddressGeneration int `json:"address_generation,omitempty"`
 	// IsChangingPorts is set until every meta node's data has the ports of Nodes.
@@ -56,25 +58,6 @@ func (l *layout) listPorts() []int {
 		ports = append(append(ports, node.InternalPort, node.AdminPort), node.RolePorts...)
 	}
 	return ports
-}
-
-// claimObjectStore fails if dataDirectory is a copy whose original uses the same object store. The two clusters have one
-// ID, so the store would accept both, and each would delete segments that the other needs.
-func (l *layout) claimObjectStore(dataDirectory string) error {
-	if l.ObjectStore == "" {
-		return nil
-	}
-	current, err := os.Stat(dataDirectory)
-	if err != nil {
-		return err
-	}
-	if previous, err := os.Stat(l.DataDirectory); err == nil && !os.SameFile(previous, current) {
-		if original, err := readLayout(l.DataDirectory); err == nil && original.ObjectStore == l.ObjectStore {
-			return fmt.Errorf("the cluster in %s uses the same object store; copy the store and pass --object-store", l.DataDirectory)
-		}
-	}
-	l.DataDirectory, err = filepath.Abs(dataDirectory)
-	return err
 }
 
 // readLayout returns an empty layout for a new directory.

@@ -2,32 +2,6 @@
 
 package devcluster
 
-import (
-	"os"
-	"os/exec"
-	"strconv"
-	"time"
-)
+import "os/exec"
 
-const (
-	supervisorVariable     = "VECLOG_SUPERVISOR_PID"
-	supervisorPollInterval = 200 * time.Millisecond
-)
-
-func bindToSupervisor(command *exec.Cmd) {
-	command.Env = append(command.Env, supervisorVariable+"="+strconv.Itoa(os.Getpid()))
-}
-
-// ExitWithSupervisor ends a node, from the background, when the Cluster that started it exits.
-func ExitWithSupervisor() {
-	supervisorPID, err := strconv.Atoi(os.Getenv(supervisorVariable))
-	if err != nil {
-		return
-	}
-	go func() {
-		for os.Getppid() == supervisorPID {
-			time.Sleep(supervisorPollInterval)
-		}
-		os.Exit(1)
-	}()
-}
+func setParentDeathSignal(*exec.Cmd) {}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -22,6 +24,9 @@ const (
 	// nodeTimeout is the time after which a log node counts as absent.
 	nodeTimeout    = 15 * time.Second
 	cleanupTimeout = time.Minute
+	// leaseExpiryTimeout exceeds the time for which a stopped node keeps its lease, also across an election of the meta nodes.
+	leaseExpiryTimeout = 3 * metastore.LeaseTTL
+	leasePollInterval  = 250 * time.Millisecond
 )
 
 // Cluster holds the clients of one cluster.
@@ -88,7 +93,32 @@ func (c Cluster) planCollection(ctx context.Context, state *metastore.CatalogSta
 	}
 	plan.Interrupted = c.Catalog.GetState().Fenced[collection.Id]
 	plan.HistoryConflict = c.Catalog.GetState().GetHistoryConflict(collection.Id)
-	return plan, nil
+	if !plan.IsNeeded() {
+		return plan, nil
+	}
+	return plan, c.checkNodesAreDown(ctx, plan.AbsentNodes)
+}
+
+// checkNodesAreDown fails if one of nodes keeps its lease. The command's own link to it is then at fault, or the node is slow, and
+// a recovery without it would delete its intact replicas. A node that has just stopped has a lease for a few more seconds.
+func (c Cluster) checkNodesAreDown(ctx context.Context, nodes []AbsentNode) error {
+	for deadline := time.Now().Add(leaseExpiryTimeout); ; {
+		state, err := c.Catalog.Sync(ctx)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(nodes, func(node AbsentNode) bool { return state.LiveNodes[node.Name] })
+		if index < 0 {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("log node %s is running, but did not answer this command; run the command where it reaches %s, "+
+				"or stop the node if its disk is lost: %w", nodes[index].Name, state.Nodes[nodes[index].Name].GetAddress(), nodes[index].Err)
+		}
+		if err := wait.Sleep(ctx, leasePollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (c Cluster) checkBucket(ctx context.Context) error {
@@ -152,6 +182,9 @@ func (c Cluster) PublishCopy(ctx context.Context, accepted *Plan, replacement *m
 	err := c.commitShards(ctx, accepted.Collection.Id, replacement, manifests)
 	if err == nil {
 		err = c.verifyCopy(ctx, replacement.Id)
+	}
+	if err == nil {
+		err = c.checkNodesAreDown(ctx, accepted.AbsentNodes)
 	}
 	if err == nil {
 		err = replaceCollection(ctx, accepted.Collection, replacement)

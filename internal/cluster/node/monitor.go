@@ -53,3 +53,12 @@ func (s *monitorService) GetAliasesRevision(_ context.Context, request *nodepb.G
 		Revision: state.AliasesRevision, IsGatewayRetired: !state.AdmitsGateway(request.GatewayProcessId, request.GatewayRevision),
 	}, nil
 }
+
+// FindStartProbe implements nodepb.MonitorServer.
+func (s *monitorService) FindStartProbe(ctx context.Context, request *nodepb.FindStartProbeRequest) (*nodepb.FindStartProbeResponse, error) {
+	if s.runtime.HasStartProbe == nil {
+		return s.UnimplementedMonitorServer.FindStartProbe(ctx, request)
+	}
+	isFound, err := s.runtime.HasStartProbe(ctx, request.Id)
+	return &nodepb.FindStartProbeResponse{IsFound: isFound}, err
+}

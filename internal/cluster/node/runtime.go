@@ -71,6 +71,8 @@ type Runtime struct {
 	LogReplicaCount int
 	// PurgeDelay is set by a flush node before Serve.
 	PurgeDelay time.Duration
+	// HasStartProbe is set by a flush or query node before Serve. It is bucket.HasStartProbe for the node's object store.
+	HasStartProbe func(ctx context.Context, id string) (bool, error)
 	// RequestRestart stops the role and starts its process again. It does not block. The command sets it before the role runs.
 	RequestRestart func(reason error)
 	// Registration is set by Serve.

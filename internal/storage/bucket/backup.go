@@ -49,9 +49,15 @@ func ClaimForBackups(ctx context.Context, store objectstore.Store, clusterID str
 	return fmt.Errorf("%w: it holds the backups of cluster %s, and this is cluster %s; use an empty one", ErrUnusable, identity.ClusterID, clusterID)
 }
 
-// IsBackupStore reports whether ClaimForBackups has reserved the store.
+// IsBackupStore reports whether ClaimForBackups has reserved the store. A cluster of an earlier release may have claimed it afterwards,
+// and it is then that cluster's store.
 func IsBackupStore(ctx context.Context, store objectstore.Store) (bool, error) {
-	return hasObject(ctx, store, backupIdentityKey)
+	isReserved, err := hasObject(ctx, store, backupIdentityKey)
+	if err != nil || !isReserved {
+		return false, err
+	}
+	isClaimed, err := hasObject(ctx, store, identityKey)
+	return !isClaimed && err == nil, err
 }
 
 func getBackupKey(name string) string { return backupsPrefix + name + ".json" }

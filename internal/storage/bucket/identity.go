@@ -103,6 +103,11 @@ func createIdentity(ctx context.Context, store objectstore.Store, clusterID stri
 	if _, err := store.GetSize(ctx, identityKey); !errors.Is(err, objectstore.ErrNotFound) {
 		return err
 	}
+	if isBackupStore, err := hasObject(ctx, store, backupIdentityKey); err != nil {
+		return err
+	} else if isBackupStore {
+		return fmt.Errorf("%w: it has %s, so it is the target of backups; use an empty one", ErrUnusable, backupIdentityKey)
+	}
 	identity := Identity{documentHeader{FormatVersion: formatVersion}, clusterID, rand.Text()}
 	if version >= feature.Version2 {
 		identity.FormatVersion = recordsFormatVersion

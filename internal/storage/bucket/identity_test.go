@@ -110,3 +110,16 @@ func TestFirstClaimOfAFullStoreWaitsForTheProbe(t *testing.T) {
 	injector.SetRules()
 	requireRefusal(t, Claim(t.Context(), overwritingStore{store}, "cluster", feature.Latest, registry), "despite If-None-Match")
 }
+
+func TestBackupTargetIsNoStoreOfACluster(t *testing.T) {
+	ctx, store := t.Context(), objectstore.NewMemory()
+	require.NoError(t, ClaimForBackups(ctx, store, "first"))
+	requireRefusal(t, Claim(ctx, store, "second", feature.Latest, new(memoryRegistry)), "the target of backups")
+
+	// An earlier release has accepted it.
+	require.NoError(t, createDocument(ctx, store, identityKey, Identity{documentHeader{FormatVersion: recordsFormatVersion}, "second", "bucket"}))
+	require.NoError(t, Claim(ctx, store, "second", feature.Latest, new(memoryRegistry)))
+	isBackupStore, err := IsBackupStore(ctx, store)
+	require.NoError(t, err)
+	require.False(t, isBackupStore)
+}

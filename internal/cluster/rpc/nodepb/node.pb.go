@@ -21,6 +21,94 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type FindStartProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindStartProbeRequest) Reset() {
+	*x = FindStartProbeRequest{}
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindStartProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindStartProbeRequest) ProtoMessage() {}
+
+func (x *FindStartProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindStartProbeRequest.ProtoReflect.Descriptor instead.
+func (*FindStartProbeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FindStartProbeRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type FindStartProbeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsFound       bool                   `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindStartProbeResponse) Reset() {
+	*x = FindStartProbeResponse{}
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindStartProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindStartProbeResponse) ProtoMessage() {}
+
+func (x *FindStartProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindStartProbeResponse.ProtoReflect.Descriptor instead.
+func (*FindStartProbeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FindStartProbeResponse) GetIsFound() bool {
+	if x != nil {
+		return x.IsFound
+	}
+	return false
+}
+
 type GetGenerationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Makes the node ask the log nodes, for a caller that reaches none of them.
@@ -31,7 +119,7 @@ type GetGenerationRequest struct {
 
 func (x *GetGenerationRequest) Reset() {
 	*x = GetGenerationRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[0]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +131,7 @@ func (x *GetGenerationRequest) String() string {
 func (*GetGenerationRequest) ProtoMessage() {}
 
 func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[0]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +144,7 @@ func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenerationRequest.ProtoReflect.Descriptor instead.
 func (*GetGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{0}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetGenerationRequest) GetAsksLogNodes() bool {
@@ -76,7 +164,7 @@ type GetGenerationResponse struct {
 
 func (x *GetGenerationResponse) Reset() {
 	*x = GetGenerationResponse{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -88,7 +176,7 @@ func (x *GetGenerationResponse) String() string {
 func (*GetGenerationResponse) ProtoMessage() {}
 
 func (x *GetGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -101,7 +189,7 @@ func (x *GetGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenerationResponse.ProtoReflect.Descriptor instead.
 func (*GetGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetGenerationResponse) GetGeneration() int64 {
@@ -122,7 +210,7 @@ type GetAliasesRevisionRequest struct {
 
 func (x *GetAliasesRevisionRequest) Reset() {
 	*x = GetAliasesRevisionRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +222,7 @@ func (x *GetAliasesRevisionRequest) String() string {
 func (*GetAliasesRevisionRequest) ProtoMessage() {}
 
 func (x *GetAliasesRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +235,7 @@ func (x *GetAliasesRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAliasesRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetAliasesRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetAliasesRevisionRequest) GetGatewayProcessId() uint64 {
@@ -176,7 +264,7 @@ type GetAliasesRevisionResponse struct {
 
 func (x *GetAliasesRevisionResponse) Reset() {
 	*x = GetAliasesRevisionResponse{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +276,7 @@ func (x *GetAliasesRevisionResponse) String() string {
 func (*GetAliasesRevisionResponse) ProtoMessage() {}
 
 func (x *GetAliasesRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +289,7 @@ func (x *GetAliasesRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAliasesRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetAliasesRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetAliasesRevisionResponse) GetRevision() int64 {
@@ -227,7 +315,7 @@ type GetMetricsRequest struct {
 
 func (x *GetMetricsRequest) Reset() {
 	*x = GetMetricsRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +327,7 @@ func (x *GetMetricsRequest) String() string {
 func (*GetMetricsRequest) ProtoMessage() {}
 
 func (x *GetMetricsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +340,7 @@ func (x *GetMetricsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetricsRequest.ProtoReflect.Descriptor instead.
 func (*GetMetricsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetMetricsRequest) GetFamilyNames() []string {
@@ -274,7 +362,7 @@ type GetMetricsResponse struct {
 
 func (x *GetMetricsResponse) Reset() {
 	*x = GetMetricsResponse{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +374,7 @@ func (x *GetMetricsResponse) String() string {
 func (*GetMetricsResponse) ProtoMessage() {}
 
 func (x *GetMetricsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +387,7 @@ func (x *GetMetricsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetricsResponse.ProtoReflect.Descriptor instead.
 func (*GetMetricsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetMetricsResponse) GetFamilies() [][]byte {
@@ -324,7 +412,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +424,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +437,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{8}
 }
 
 // NodeHealth is what a node observes. The zero value reports nothing wrong.
@@ -398,7 +486,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +498,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +511,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeHealth) GetIsUnready() bool {
@@ -569,7 +657,7 @@ type ShardID struct {
 
 func (x *ShardID) Reset() {
 	*x = ShardID{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +669,7 @@ func (x *ShardID) String() string {
 func (*ShardID) ProtoMessage() {}
 
 func (x *ShardID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +682,7 @@ func (x *ShardID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardID.ProtoReflect.Descriptor instead.
 func (*ShardID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardID) GetCollectionId() uint64 {
@@ -622,7 +710,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +722,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +735,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProbeResult) GetDurationNs() int64 {
@@ -677,7 +765,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +777,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +790,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outcomes) GetOperation() string {
@@ -745,7 +833,7 @@ type LogGroupHealth struct {
 
 func (x *LogGroupHealth) Reset() {
 	*x = LogGroupHealth{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +845,7 @@ func (x *LogGroupHealth) String() string {
 func (*LogGroupHealth) ProtoMessage() {}
 
 func (x *LogGroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +858,7 @@ func (x *LogGroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGroupHealth.ProtoReflect.Descriptor instead.
 func (*LogGroupHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogGroupHealth) GetCollectionId() uint64 {
@@ -808,7 +896,7 @@ type LogShardHealth struct {
 
 func (x *LogShardHealth) Reset() {
 	*x = LogShardHealth{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +908,7 @@ func (x *LogShardHealth) String() string {
 func (*LogShardHealth) ProtoMessage() {}
 
 func (x *LogShardHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +921,7 @@ func (x *LogShardHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogShardHealth.ProtoReflect.Descriptor instead.
 func (*LogShardHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogShardHealth) GetShard() uint32 {
@@ -874,7 +962,7 @@ type CheckAddressRequest struct {
 
 func (x *CheckAddressRequest) Reset() {
 	*x = CheckAddressRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +974,7 @@ func (x *CheckAddressRequest) String() string {
 func (*CheckAddressRequest) ProtoMessage() {}
 
 func (x *CheckAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +987,7 @@ func (x *CheckAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAddressRequest.ProtoReflect.Descriptor instead.
 func (*CheckAddressRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckAddressRequest) GetNodeName() string {
@@ -925,7 +1013,7 @@ type CheckAddressResponse struct {
 
 func (x *CheckAddressResponse) Reset() {
 	*x = CheckAddressResponse{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1025,7 @@ func (x *CheckAddressResponse) String() string {
 func (*CheckAddressResponse) ProtoMessage() {}
 
 func (x *CheckAddressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1038,7 @@ func (x *CheckAddressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAddressResponse.ProtoReflect.Descriptor instead.
 func (*CheckAddressResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckAddressResponse) GetIsReachable() bool {
@@ -964,7 +1052,11 @@ var File_internal_cluster_rpc_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/rpc/nodepb/node.proto\x12\vveclog.node\"<\n" +
+	"&internal/cluster/rpc/nodepb/node.proto\x12\vveclog.node\"'\n" +
+	"\x15FindStartProbeRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"3\n" +
+	"\x16FindStartProbeResponse\x12\x19\n" +
+	"\bis_found\x18\x01 \x01(\bR\aisFound\"<\n" +
 	"\x14GetGenerationRequest\x12$\n" +
 	"\x0easks_log_nodes\x18\x01 \x01(\bR\fasksLogNodes\"7\n" +
 	"\x15GetGenerationResponse\x12\x1e\n" +
@@ -1033,14 +1125,15 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"9\n" +
 	"\x14CheckAddressResponse\x12!\n" +
-	"\fis_reachable\x18\x01 \x01(\bR\visReachable2\xb1\x03\n" +
+	"\fis_reachable\x18\x01 \x01(\bR\visReachable2\x8c\x04\n" +
 	"\aMonitor\x12M\n" +
 	"\n" +
 	"GetMetrics\x12\x1e.veclog.node.GetMetricsRequest\x1a\x1f.veclog.node.GetMetricsResponse\x12C\n" +
 	"\tGetHealth\x12\x1d.veclog.node.GetHealthRequest\x1a\x17.veclog.node.NodeHealth\x12S\n" +
 	"\fCheckAddress\x12 .veclog.node.CheckAddressRequest\x1a!.veclog.node.CheckAddressResponse\x12e\n" +
 	"\x12GetAliasesRevision\x12&.veclog.node.GetAliasesRevisionRequest\x1a'.veclog.node.GetAliasesRevisionResponse\x12V\n" +
-	"\rGetGeneration\x12!.veclog.node.GetGenerationRequest\x1a\".veclog.node.GetGenerationResponseB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepbb\x06proto3"
+	"\rGetGeneration\x12!.veclog.node.GetGenerationRequest\x1a\".veclog.node.GetGenerationResponse\x12Y\n" +
+	"\x0eFindStartProbe\x12\".veclog.node.FindStartProbeRequest\x1a#.veclog.node.FindStartProbeResponseB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_nodepb_node_proto_rawDescOnce sync.Once
@@ -1054,43 +1147,47 @@ func file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_nodepb_node_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_cluster_rpc_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_cluster_rpc_nodepb_node_proto_goTypes = []any{
-	(*GetGenerationRequest)(nil),       // 0: veclog.node.GetGenerationRequest
-	(*GetGenerationResponse)(nil),      // 1: veclog.node.GetGenerationResponse
-	(*GetAliasesRevisionRequest)(nil),  // 2: veclog.node.GetAliasesRevisionRequest
-	(*GetAliasesRevisionResponse)(nil), // 3: veclog.node.GetAliasesRevisionResponse
-	(*GetMetricsRequest)(nil),          // 4: veclog.node.GetMetricsRequest
-	(*GetMetricsResponse)(nil),         // 5: veclog.node.GetMetricsResponse
-	(*GetHealthRequest)(nil),           // 6: veclog.node.GetHealthRequest
-	(*NodeHealth)(nil),                 // 7: veclog.node.NodeHealth
-	(*ShardID)(nil),                    // 8: veclog.node.ShardID
-	(*ProbeResult)(nil),                // 9: veclog.node.ProbeResult
-	(*Outcomes)(nil),                   // 10: veclog.node.Outcomes
-	(*LogGroupHealth)(nil),             // 11: veclog.node.LogGroupHealth
-	(*LogShardHealth)(nil),             // 12: veclog.node.LogShardHealth
-	(*CheckAddressRequest)(nil),        // 13: veclog.node.CheckAddressRequest
-	(*CheckAddressResponse)(nil),       // 14: veclog.node.CheckAddressResponse
+	(*FindStartProbeRequest)(nil),      // 0: veclog.node.FindStartProbeRequest
+	(*FindStartProbeResponse)(nil),     // 1: veclog.node.FindStartProbeResponse
+	(*GetGenerationRequest)(nil),       // 2: veclog.node.GetGenerationRequest
+	(*GetGenerationResponse)(nil),      // 3: veclog.node.GetGenerationResponse
+	(*GetAliasesRevisionRequest)(nil),  // 4: veclog.node.GetAliasesRevisionRequest
+	(*GetAliasesRevisionResponse)(nil), // 5: veclog.node.GetAliasesRevisionResponse
+	(*GetMetricsRequest)(nil),          // 6: veclog.node.GetMetricsRequest
+	(*GetMetricsResponse)(nil),         // 7: veclog.node.GetMetricsResponse
+	(*GetHealthRequest)(nil),           // 8: veclog.node.GetHealthRequest
+	(*NodeHealth)(nil),                 // 9: veclog.node.NodeHealth
+	(*ShardID)(nil),                    // 10: veclog.node.ShardID
+	(*ProbeResult)(nil),                // 11: veclog.node.ProbeResult
+	(*Outcomes)(nil),                   // 12: veclog.node.Outcomes
+	(*LogGroupHealth)(nil),             // 13: veclog.node.LogGroupHealth
+	(*LogShardHealth)(nil),             // 14: veclog.node.LogShardHealth
+	(*CheckAddressRequest)(nil),        // 15: veclog.node.CheckAddressRequest
+	(*CheckAddressResponse)(nil),       // 16: veclog.node.CheckAddressResponse
 }
 var file_internal_cluster_rpc_nodepb_node_proto_depIdxs = []int32{
-	9,  // 0: veclog.node.NodeHealth.disk:type_name -> veclog.node.ProbeResult
-	9,  // 1: veclog.node.NodeHealth.object_store:type_name -> veclog.node.ProbeResult
-	10, // 2: veclog.node.NodeHealth.outcomes:type_name -> veclog.node.Outcomes
-	11, // 3: veclog.node.NodeHealth.log_groups:type_name -> veclog.node.LogGroupHealth
-	8,  // 4: veclog.node.NodeHealth.new_flush_shards:type_name -> veclog.node.ShardID
-	12, // 5: veclog.node.LogGroupHealth.shards:type_name -> veclog.node.LogShardHealth
-	4,  // 6: veclog.node.Monitor.GetMetrics:input_type -> veclog.node.GetMetricsRequest
-	6,  // 7: veclog.node.Monitor.GetHealth:input_type -> veclog.node.GetHealthRequest
-	13, // 8: veclog.node.Monitor.CheckAddress:input_type -> veclog.node.CheckAddressRequest
-	2,  // 9: veclog.node.Monitor.GetAliasesRevision:input_type -> veclog.node.GetAliasesRevisionRequest
-	0,  // 10: veclog.node.Monitor.GetGeneration:input_type -> veclog.node.GetGenerationRequest
-	5,  // 11: veclog.node.Monitor.GetMetrics:output_type -> veclog.node.GetMetricsResponse
-	7,  // 12: veclog.node.Monitor.GetHealth:output_type -> veclog.node.NodeHealth
-	14, // 13: veclog.node.Monitor.CheckAddress:output_type -> veclog.node.CheckAddressResponse
-	3,  // 14: veclog.node.Monitor.GetAliasesRevision:output_type -> veclog.node.GetAliasesRevisionResponse
-	1,  // 15: veclog.node.Monitor.GetGeneration:output_type -> veclog.node.GetGenerationResponse
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
+	11, // 0: veclog.node.NodeHealth.disk:type_name -> veclog.node.ProbeResult
+	11, // 1: veclog.node.NodeHealth.object_store:type_name -> veclog.node.ProbeResult
+	12, // 2: veclog.node.NodeHealth.outcomes:type_name -> veclog.node.Outcomes
+	13, // 3: veclog.node.NodeHealth.log_groups:type_name -> veclog.node.LogGroupHealth
+	10, // 4: veclog.node.NodeHealth.new_flush_shards:type_name -> veclog.node.ShardID
+	14, // 5: veclog.node.LogGroupHealth.shards:type_name -> veclog.node.LogShardHealth
+	6,  // 6: veclog.node.Monitor.GetMetrics:input_type -> veclog.node.GetMetricsRequest
+	8,  // 7: veclog.node.Monitor.GetHealth:input_type -> veclog.node.GetHealthRequest
+	15, // 8: veclog.node.Monitor.CheckAddress:input_type -> veclog.node.CheckAddressRequest
+	4,  // 9: veclog.node.Monitor.GetAliasesRevision:input_type -> veclog.node.GetAliasesRevisionRequest
+	2,  // 10: veclog.node.Monitor.GetGeneration:input_type -> veclog.node.GetGenerationRequest
+	0,  // 11: veclog.node.Monitor.FindStartProbe:input_type -> veclog.node.FindStartProbeRequest
+	7,  // 12: veclog.node.Monitor.GetMetrics:output_type -> veclog.node.GetMetricsResponse
+	9,  // 13: veclog.node.Monitor.GetHealth:output_type -> veclog.node.NodeHealth
+	16, // 14: veclog.node.Monitor.CheckAddress:output_type -> veclog.node.CheckAddressResponse
+	5,  // 15: veclog.node.Monitor.GetAliasesRevision:output_type -> veclog.node.GetAliasesRevisionResponse
+	3,  // 16: veclog.node.Monitor.GetGeneration:output_type -> veclog.node.GetGenerationResponse
+	1,  // 17: veclog.node.Monitor.FindStartProbe:output_type -> veclog.node.FindStartProbeResponse
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1107,7 +1204,7 @@ func file_internal_cluster_rpc_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_nodepb_node_proto_rawDesc), len(file_internal_cluster_rpc_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Monitor_CheckAddress_FullMethodName       = "/veclog.node.Monitor/CheckAddress"
 	Monitor_GetAliasesRevision_FullMethodName = "/veclog.node.Monitor/GetAliasesRevision"
 	Monitor_GetGeneration_FullMethodName      = "/veclog.node.Monitor/GetGeneration"
+	Monitor_FindStartProbe_FullMethodName     = "/veclog.node.Monitor/FindStartProbe"
 )
 
 // MonitorClient is the client API for Monitor service.
@@ -41,6 +42,8 @@ type MonitorClient interface {
 	GetAliasesRevision(ctx context.Context, in *GetAliasesRevisionRequest, opts ...grpc.CallOption) (*GetAliasesRevisionResponse, error)
 	// Builds below feature version 5 lack GetGeneration, and take part in no rebuild.
 	GetGeneration(ctx context.Context, in *GetGenerationRequest, opts ...grpc.CallOption) (*GetGenerationResponse, error)
+	// Flush and query nodes of feature version 6 serve FindStartProbe. It looks for an object that a starting flush node has written.
+	FindStartProbe(ctx context.Context, in *FindStartProbeRequest, opts ...grpc.CallOption) (*FindStartProbeResponse, error)
 }
 
 type monitorClient struct {
@@ -101,6 +104,16 @@ func (c *monitorClient) GetGeneration(ctx context.Context, in *GetGenerationRequ
 	return out, nil
 }
 
+func (c *monitorClient) FindStartProbe(ctx context.Context, in *FindStartProbeRequest, opts ...grpc.CallOption) (*FindStartProbeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindStartProbeResponse)
+	err := c.cc.Invoke(ctx, Monitor_FindStartProbe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MonitorServer is the server API for Monitor service.
 // All implementations must embed UnimplementedMonitorServer
 // for forward compatibility.
@@ -116,6 +129,8 @@ type MonitorServer interface {
 	GetAliasesRevision(context.Context, *GetAliasesRevisionRequest) (*GetAliasesRevisionResponse, error)
 	// Builds below feature version 5 lack GetGeneration, and take part in no rebuild.
 	GetGeneration(context.Context, *GetGenerationRequest) (*GetGenerationResponse, error)
+	// Flush and query nodes of feature version 6 serve FindStartProbe. It looks for an object that a starting flush node has written.
+	FindStartProbe(context.Context, *FindStartProbeRequest) (*FindStartProbeResponse, error)
 	mustEmbedUnimplementedMonitorServer()
 }
 
@@ -140,6 +155,9 @@ func (UnimplementedMonitorServer) GetAliasesRevision(context.Context, *GetAliase
 }
 func (UnimplementedMonitorServer) GetGeneration(context.Context, *GetGenerationRequest) (*GetGenerationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetGeneration not implemented")
+}
+func (UnimplementedMonitorServer) FindStartProbe(context.Context, *FindStartProbeRequest) (*FindStartProbeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindStartProbe not implemented")
 }
 func (UnimplementedMonitorServer) mustEmbedUnimplementedMonitorServer() {}
 func (UnimplementedMonitorServer) testEmbeddedByValue()                 {}
@@ -252,6 +270,24 @@ func _Monitor_GetGeneration_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Monitor_FindStartProbe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindStartProbeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MonitorServer).FindStartProbe(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Monitor_FindStartProbe_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MonitorServer).FindStartProbe(ctx, req.(*FindStartProbeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Monitor_ServiceDesc is the grpc.ServiceDesc for Monitor service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -278,6 +314,10 @@ var Monitor_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetGeneration",
 			Handler:    _Monitor_GetGeneration_Handler,
+		},
+		{
+			MethodName: "FindStartProbe",
+			Handler:    _Monitor_FindStartProbe_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
