@@ -19,8 +19,11 @@ The catalog had no such revision, because a removal leaves no key, and the key o
 
 A lost retention becomes 100 years, and the command says so. Any finite guess could drop a tombstone, whereas an operator can lower the value later.
 
-**Cost.** A change of one setting writes all five documents concurrently, in about four round trips, and so does each new owner of shard 0. A flush waits for that only after a change.
+**Cost.** A change of one setting writes all five documents concurrently, in about five round trips, and so does each new owner of shard 0. A flush waits for that only after a change.
 On a directory store, the median of 20 flush calls directly after a change was 13.2, 20.7 and 17.6 ms, against 13.5, 14.4 and 21.5 ms with 7578b9bf, in alternating runs on a shared machine. A failing upload of a setting now fails the flush.
+
+A first version kept a document of a higher revision without reading it. After a return to old meta disks, that document belongs to an abandoned history, so a flush would have confirmed a setting that no restore returns.
+The writer now compares such a document, and fails with the remedies if it differs from the current catalog. That detects nothing once the revision has passed the document's.
 
 **Limit.** A store of feature version 5 or lower has no such bound. If a copy of it lacks both a directory and its marker, restore notices only a missing retention, from the versions in the segments.
 

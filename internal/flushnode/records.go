@@ -1,7 +1,9 @@
 package flushnode
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,6 +21,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/completeness"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
 const (
@@ -70,6 +73,9 @@ func (r *checkpointRecorder) writeRecord(ctx context.Context, collectionID uint6
 	}
 	defer r.scheduleCleanup(collectionID)
 	defer r.detectLateWrites(state)
+	if err := r.writeCurrentSettings(ctx, state, collectionID, state.SettingsRevisions[collectionID]); err != nil {
+		return err
+	}
 	return r.writer.WriteRecord(ctx, state, collectionID, checkpoints, completeUnixMillis)
 }
 
@@ -99,12 +105,28 @@ func (r *checkpointRecorder) followAliases(ctx context.Context) {
 	}
 }
 
+// writeCurrentSettings is completeness.Writer.WriteSettings, but continues with the current catalog if another writer has been faster.
+// It fails if the store has a later setting than even that, as after a return to old meta disks.
+func (r *checkpointRecorder) writeCurrentSettings(ctx context.Context, state *metastore.CatalogState, collectionID uint64, minRevision int64) error {
+	for {
+		writeErr := r.writer.WriteSettings(ctx, state, collectionID, minRevision)
+		if !errors.Is(writeErr, bucket.ErrLaterSetting) {
+			return writeErr
+		}
+		current, err := r.node.runtime.Catalog.Sync(ctx)
+		if err != nil || current == state || current.Collections[collectionID] == nil {
+			return cmp.Or(err, writeErr)
+		}
+		state = current
+	}
+}
+
 // followSettings stores a collection's settings once, and again after each change, until ctx ends. It runs on the owner of shard 0.
 func (r *checkpointRecorder) followSettings(ctx context.Context, schema *metapb.Collection) {
 	catalog, id := r.node.runtime.Catalog, schema.Id
 	for state, err := catalog.GetState(), error(nil); err == nil && state.Collections[id] != nil; {
 		if r.node.retryOperation(ctx, "record_settings", schema.Name, func(ctx context.Context) error {
-			return r.writer.WriteSettings(ctx, state, id, state.Revision)
+			return r.writeCurrentSettings(ctx, state, id, state.Revision)
 		}) != nil {
 			return
 		}

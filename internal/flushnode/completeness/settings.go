@@ -29,8 +29,11 @@ func GetRecordedRevision(state *metastore.CatalogState, collectionID uint64) int
 }
 
 // WriteSettings returns once the bucket holds the settings of one of state.Collections as of at least minRevision, which must not
-// exceed state.Revision. It makes no request if an earlier call has confirmed that.
+// exceed state.Revision. It makes no request if an earlier call has confirmed that, or if minRevision is 0.
 func (w *Writer) WriteSettings(ctx context.Context, state *metastore.CatalogState, collectionID uint64, minRevision int64) error {
+	if minRevision == 0 {
+		return nil
+	}
 	value, _ := w.settings.LoadOrStore(collectionID, &storedSettings{permit: semaphore.NewWeighted(1)})
 	stored := value.(*storedSettings)
 	if err := stored.permit.Acquire(ctx, 1); err != nil {

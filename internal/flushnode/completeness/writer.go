@@ -59,10 +59,8 @@ func (w *Writer) WriteRecord(ctx context.Context, state *metastore.CatalogState,
 	if err := w.WriteAliases(ctx, state); err != nil {
 		return err
 	}
-	if revision := state.SettingsRevisions[collectionID]; revision > 0 {
-		if err := w.WriteSettings(ctx, state, collectionID, revision); err != nil {
-			return err
-		}
+	if err := w.WriteSettings(ctx, state, collectionID, state.SettingsRevisions[collectionID]); err != nil {
+		return err
 	}
 	return bucket.WriteCheckpointRecord(ctx, w.store, bucket.CheckpointRecord{
 		CollectionID: collectionID, Checkpoints: checkpoints,

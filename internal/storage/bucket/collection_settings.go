@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"reflect"
 
 	"golang.org/x/sync/errgroup"
 
@@ -125,12 +127,42 @@ func (s Setting) Write(ctx context.Context, store objectstore.Store, settings *m
 	return writeSetting(ctx, store, s.getPrefix(settings), value, revision)
 }
 
-// WriteSettings writes each of Settings that version has.
+// ErrLaterSetting means that the store has a setting of a later revision with another value.
+var ErrLaterSetting = errors.New("the object store has a later setting")
+
+// checkLaterDocument returns ErrLaterSetting if a document after revision, which Write keeps, differs from settings.
+func (s Setting) checkLaterDocument(ctx context.Context, store objectstore.Store, settings *metapb.CollectionSettings, revision int64) error {
+	keys, err := store.List(ctx, s.getPrefix(settings))
+	if err != nil || getNewestRevision(keys) <= revision {
+		return err
+	}
+	var document settingDocument
+	if err = readDocument(ctx, store, keys[len(keys)-1], &document); errors.Is(err, objectstore.ErrNotFound) {
+		// Another node has just replaced it.
+		return nil
+	}
+	stored := document.settingValue
+	expected, encodeErr := s.encode(settings)
+	// The rest of an index changes without a change of the setting.
+	expected.Index, stored.Index = "", ""
+	if err = cmp.Or(err, encodeErr); err != nil || reflect.DeepEqual(expected, stored) {
+		return err
+	}
+	return fmt.Errorf("%w: the %s of collection %q differs from %s. If this lasts, the meta disks are old copies; set the stored value again, "+
+		"or start the meta nodes with empty directories and run `veclog declare-lost`", ErrLaterSetting, s.Name, settings.Schema.Name, keys[len(keys)-1])
+}
+
+// WriteSettings writes each of Settings that version has. After ErrLaterSetting, the caller repeats it with the current settings.
 func WriteSettings(ctx context.Context, store objectstore.Store, settings *metapb.CollectionSettings, revision int64, version feature.Version) error {
 	var writes errgroup.Group
 	for _, setting := range Settings {
 		if version >= setting.minVersion {
-			writes.Go(func() error { return setting.Write(ctx, store, settings, revision) })
+			writes.Go(func() error {
+				if err := setting.Write(ctx, store, settings, revision); err != nil {
+					return err
+				}
+				return setting.checkLaterDocument(ctx, store, settings, revision)
+			})
 		}
 	}
 	return writes.Wait()

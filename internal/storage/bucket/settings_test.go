@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -90,4 +91,14 @@ func TestOneIntactCopyOfTheAliasesSuffices(t *testing.T) {
 			require.ErrorIs(t, err, ErrCorrupt)
 		}
 	}
+}
+
+func TestSettingsAreNotStoredBelowALaterDocumentWithAnotherValue(t *testing.T) {
+	ctx, store, settings := t.Context(), objectstore.NewMemory(), newSettings()
+	settings.Index = &metapb.Index{TargetRecall: 0.9, Codebook: &metapb.Codebook{Id: 5}}
+	require.NoError(t, WriteSettings(ctx, store, settings, 100, feature.Latest))
+	settings.Index.Codebook = nil
+	require.NoError(t, WriteSettings(ctx, store, settings, 10, feature.Latest))
+	settings.Schema.TombstoneRetentionNs = 1
+	require.ErrorIs(t, WriteSettings(ctx, store, settings, 11, feature.Latest), ErrLaterSetting)
 }
