@@ -137,7 +137,11 @@ func (n *flushNode) serveShards(ctx context.Context) {
 	defer n.goroutines.Wait()
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWork()
-	for _, run := range []func(context.Context){n.followPlacement, n.reduceMemoryPressure, n.removeDroppedCollections, n.sweepHiddenVersions, n.monitorStorage, n.monitorShards, n.monitorLogLinks, n.syncErasureClock, n.recheckCorruptSegments, n.records.deleteSupersededRecords, n.records.followAliases, n.records.watchManifests, n.snapshots.Run} {
+	for _, run := range []func(context.Context){
+		n.followPlacement, n.reduceMemoryPressure, n.removeDroppedCollections, n.sweepHiddenVersions, n.monitorStorage, n.monitorShards,
+		n.monitorLogLinks, n.syncErasureClock, n.recheckCorruptSegments, n.recordManifestAges, n.records.deleteSupersededRecords,
+		n.records.followAliases, n.records.watchManifests, n.snapshots.Run,
+	} {
 		n.goroutines.Go(func() { run(workContext) })
 	}
 	<-ctx.Done()

@@ -80,7 +80,11 @@ func (w *shardWorker) runEpoch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	machine := shardowner.New(w.buildMachineConfig(), current, w.node.clock.Now())
+	config := w.buildMachineConfig()
+	if config.ManifestAge, err = w.readManifestAge(ctx, current.Version); err != nil {
+		return err
+	}
+	machine := shardowner.New(config, current, w.node.clock.Now())
 	err = newEpochDriver(w, machine).run(ctx)
 	if description := w.confirmConflict(ctx, err, machine.GetManifest()); description != "" {
 		w.setConflict(description)

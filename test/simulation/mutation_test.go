@@ -34,7 +34,7 @@ var mutations = []harness.Mutation{
 	harness.Mutate("filtered search not widened", listDirectory+"probing.go", "matchCount == requiredCount", "matchCount > 0"),
 	harness.Mutate("tombstone dropped early", "storage/compaction/job.go", "j.Exhaustive || j.First == 0", "true"),
 	harness.Mutate("retained tombstone dropped", "storage/compaction/job.go", "entry.position > r.ExpiredPosition", "entry.position > r.ExpiredPosition+1"),
-	harness.Mutate("retention read from an outdated catalog", ownerDirectory+"merge.go", "selectRetainedTombstones(o.ages, retention)", "selectRetainedTombstones(o.ages, min(retention, o.retention.GetRetention()))"),
+	harness.Mutate("retention read from an outdated catalog", ownerDirectory+"merge.go", "SelectRetainedTombstones(o.ages, retention)", "SelectRetainedTombstones(o.ages, min(retention, o.retention.GetRetention()))"),
 	harness.Mutate("dropped tombstone not recorded", ownerDirectory+"retention.go", "max(droppedPosition, committedMerge.droppedTombstonePosition)", "max(droppedPosition, 0)"),
 	harness.Mutate("expired tombstone never dropped", ownerDirectory+"retention.go", "r.purgedPosition < expiredPosition", "false"),
 	harness.Mutate("feed repeats sealed rows from a chunk", replicaDirectory+"changes.go", "max(r.Start, v.Manifest().Checkpoint)", "r.Start"),

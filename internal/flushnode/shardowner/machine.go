@@ -44,6 +44,8 @@ type Config struct {
 	Garbage    GarbageConfig
 	// Retention is nil if the collection never retains tombstones.
 	Retention RetentionSource
+	// ManifestAge is a lower bound on the time since the commit of the manifest with which the epoch starts.
+	ManifestAge time.Duration
 }
 
 // Machine is not safe for concurrent use.

@@ -17,18 +17,16 @@ import (
 //  3. The next merge drops the tombstone, and a delayed insert with a lower version brings the row back.
 //
 // Invariant: the age of a position is a lower bound. It grows only with the monotonic clock of the running owner, and the next owner
-// continues from the age in the manifest. The time between that commit and the takeover is lost, which lengthens the retention.
+// continues from the age in the manifest and Config.ManifestAge. The time between the last record of that and the takeover is lost,
+// which lengthens the retention.
 
 const (
 	// The age of a position is too low by at most 1/markPrecision of itself, whatever the retention is or becomes. That takes about
 	// 15 marks for each factor of e between the seal interval and the retention.
 	markPrecision = 10
-	// An idle shard commits its ages ageCommitsPerRetention times in a retention, within the bounds of the interval. A change of owner
-	// loses at most one interval, so a tombstone expires late by at most an eighth of its retention even after three.
-	ageCommitsPerRetention                     = 128
-	minAgeCommitInterval, maxAgeCommitInterval = time.Second, time.Hour
-	// A new owner commits its ages after firstAgeCommitDelay and then at doubling intervals, so that frequent changes do not stop them.
-	firstAgeCommitDelay = time.Minute
+	// An idle shard commits its ages ageCommitsPerRetention times in a retention, within the bounds of the interval.
+	ageCommitsPerRetention                     = 8
+	minAgeCommitInterval, maxAgeCommitInterval = time.Minute, time.Hour
 )
 
 // RetentionSource provides the tombstone retention of a shard's collection, which is zero for none.
@@ -51,8 +49,9 @@ type retentionState struct {
 	// marks ascend. Only the first may have expired.
 	marks []positionMark
 	// purgedPosition goes into the next commit.
-	purgedPosition        uint64
-	startTime, commitTime time.Duration
+	purgedPosition uint64
+	// commitTime is the time to which the ages of the latest commit refer.
+	commitTime time.Duration
 }
 
 func (m *Machine) resumeRetention() {
@@ -60,14 +59,27 @@ func (m *Machine) resumeRetention() {
 		return
 	}
 	r := &m.retention
-	r.purgedPosition, r.commitTime = m.manifest.Tombstones.PurgedPosition, m.config.Retention.ReadMonotonicClock()
+	r.purgedPosition, r.commitTime = m.manifest.Tombstones.PurgedPosition, m.config.Retention.ReadMonotonicClock()-m.config.ManifestAge
 	for _, entry := range m.manifest.Tombstones.Ages {
 		r.marks = append(r.marks, positionMark{entry.Position, r.commitTime - entry.Age})
 	}
-	if r.startTime = r.commitTime; len(r.marks) == 0 && m.manifest.Version == 1 && m.manifest.Checkpoint > 0 {
-		// The first manifest of a copied shard has no ages, but its segments may have tombstones whose retention has since been removed.
-		r.marks = []positionMark{{m.manifest.Checkpoint, r.startTime}}
+	// The first manifest of a copied shard has no ages, but its segments may have tombstones whose retention has since been removed.
+	if isCopy := m.manifest.Version == 1; isCopy || m.config.ManifestAge > 0 {
+		r.addMark(positionMark{m.manifest.Checkpoint, r.commitTime})
 	}
+}
+
+// GetManifestAge returns the Config.ManifestAge of GetManifest for a later owner, or 0 if no tombstone awaits its expiry.
+func (m *Machine) GetManifestAge() time.Duration {
+	r := &m.retention
+	if len(r.marks) == 0 || m.slots[commitSlot] != nil {
+		return 0
+	}
+	clockTime := m.config.Retention.ReadMonotonicClock()
+	if clockTime-r.marks[len(r.marks)-1].time >= m.config.Retention.GetRetention() && r.purgedPosition >= m.manifest.Checkpoint {
+		return 0
+	}
+	return clockTime - r.commitTime
 }
 
 func (m *Machine) listPositionAges() (ages []manifest.PositionAge) {
@@ -107,11 +119,6 @@ func (r *retentionState) addMark(next positionMark) {
 	}
 }
 
-func (r *retentionState) getCommitInterval(retention time.Duration) time.Duration {
-	interval := min(max(retention/ageCommitsPerRetention, minAgeCommitInterval), maxAgeCommitInterval)
-	return min(interval, max(r.commitTime-r.startTime, firstAgeCommitDelay))
-}
-
 // planRetention maintains the marks, and schedules a purge for the tombstones that have expired since the last one started.
 func (m *Machine) planRetention(now time.Time) {
 	if m.config.Retention == nil {
@@ -132,7 +139,7 @@ func (m *Machine) planRetention(now time.Time) {
 	expiredCount := slices.IndexFunc(r.marks, func(mark positionMark) bool { return !hasElapsed(mark.time, retention) })
 	if expiredCount < 0 {
 		expiredCount = len(r.marks)
-	} else if hasElapsed(r.commitTime, r.getCommitInterval(retention)) {
+	} else if hasElapsed(r.commitTime, min(max(retention/ageCommitsPerRetention, minAgeCommitInterval), maxAgeCommitInterval)) {
 		m.commitRequested = true
 	}
 	var expiredPosition uint64

@@ -169,7 +169,7 @@ func TestLoweredRetentionCountsFromTheDelete(t *testing.T) {
 	f.requireStoredKeys("live")
 }
 
-func TestChangesOfOwnerLengthenTheRetentionByAtMostAnEighth(t *testing.T) {
+func TestNextOwnerContinuesTheAgeOfTheManifest(t *testing.T) {
 	for _, retention := range []time.Duration{56 * time.Second, time.Hour, testRetention} {
 		t.Run(fmt.Sprint(retention), func(t *testing.T) {
 			f := newRetentionFixture(t)
@@ -177,10 +177,14 @@ func TestChangesOfOwnerLengthenTheRetentionByAtMostAnEighth(t *testing.T) {
 			f.config.SealInterval = time.Second
 			f.writeKeys("live", "-absent")
 			for range 3 {
-				f.advanceClock(f.fenceShard(), retention*3/10)
+				m := f.fenceShard()
+				f.advanceClock(m, retention*3/10)
+				f.config.ManifestAge = m.GetManifestAge()
 			}
+			m := f.fenceShard()
+			f.advanceClock(m, retention/10-time.Second)
 			f.requireStoredKeys("-absent", "live")
-			f.advanceClock(f.fenceShard(), retention/10+retention/8+2*time.Second)
+			f.advanceClock(m, retention/100+4*time.Second)
 			f.requireStoredKeys("live")
 		})
 	}
