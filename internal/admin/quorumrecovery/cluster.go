@@ -1,10 +1,10 @@
 package quorumrecovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -93,32 +93,7 @@ func (c Cluster) planCollection(ctx context.Context, state *metastore.CatalogSta
 	}
 	plan.Interrupted = c.Catalog.GetState().Fenced[collection.Id]
 	plan.HistoryConflict = c.Catalog.GetState().GetHistoryConflict(collection.Id)
-	if !plan.IsNeeded() {
-		return plan, nil
-	}
-	return plan, c.checkNodesAreDown(ctx, plan.AbsentNodes)
-}
-
-// checkNodesAreDown fails if one of nodes keeps its lease. The command's own link to it is then at fault, or the node is slow, and
-// a recovery without it would delete its intact replicas. A node that has just stopped has a lease for a few more seconds.
-func (c Cluster) checkNodesAreDown(ctx context.Context, nodes []AbsentNode) error {
-	for deadline := time.Now().Add(leaseExpiryTimeout); ; {
-		state, err := c.Catalog.Sync(ctx)
-		if err != nil {
-			return err
-		}
-		index := slices.IndexFunc(nodes, func(node AbsentNode) bool { return state.LiveNodes[node.Name] })
-		if index < 0 {
-			return nil
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("log node %s is running, but did not answer this command; run the command where it reaches %s, "+
-				"or stop the node if its disk is lost: %w", nodes[index].Name, state.Nodes[nodes[index].Name].GetAddress(), nodes[index].Err)
-		}
-		if err := wait.Sleep(ctx, leasePollInterval); err != nil {
-			return err
-		}
-	}
+	return plan, nil
 }
 
 func (c Cluster) checkBucket(ctx context.Context) error {
@@ -151,11 +126,28 @@ func (c Cluster) DescribeNodes(ctx context.Context, nodes []string, collectionID
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
-			reports[index].Replicas, reports[index].Err = c.describeReplicas(ctx, node, collectionID, freeze)
+			reports[index] = c.describeNode(ctx, node, collectionID, freeze)
 		})
 	}
 	calls.Wait()
 	return reports
+}
+
+// describeNode repeats its request while the node has a lease, which it keeps for a few seconds after it has stopped.
+func (c Cluster) describeNode(ctx context.Context, node string, collectionID uint64, freeze bool) (report NodeReport) {
+	for deadline := time.Now().Add(leaseExpiryTimeout); ; {
+		report.Replicas, report.Err = c.describeReplicas(ctx, node, collectionID, freeze)
+		if report.Err == nil {
+			return report
+		}
+		state, err := c.Catalog.Sync(ctx)
+		if err == nil && !state.LiveNodes[node] {
+			return report
+		}
+		if time.Now().After(deadline) || wait.Sleep(ctx, leasePollInterval) != nil {
+			return NodeReport{Err: cmp.Or(err, report.Err), MayBeRunning: true}
+		}
+	}
 }
 
 // DescribeQuarantines implements Operations.
@@ -182,9 +174,6 @@ func (c Cluster) PublishCopy(ctx context.Context, accepted *Plan, replacement *m
 	err := c.commitShards(ctx, accepted.Collection.Id, replacement, manifests)
 	if err == nil {
 		err = c.verifyCopy(ctx, replacement.Id)
-	}
-	if err == nil {
-		err = c.checkNodesAreDown(ctx, accepted.AbsentNodes)
 	}
 	if err == nil {
 		err = replaceCollection(ctx, accepted.Collection, replacement)

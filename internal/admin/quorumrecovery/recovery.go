@@ -39,6 +39,18 @@ type Operations interface {
 type NodeReport struct {
 	Replicas []*peerpb.ReplicaDescription
 	Err      error
+	// MayBeRunning is set with Err unless the node is known to have no lease.
+	MayBeRunning bool
+}
+
+// checkIsDown fails for a node that runs but has not answered. The command's own link to it is then at fault, or the node is slow,
+// and a recovery without it would delete its intact replicas.
+func (r NodeReport) checkIsDown(node string) error {
+	if r.MayBeRunning {
+		return fmt.Errorf("log node %s is running, but did not answer this command; run the command where it reaches the node, "+
+			"or stop the node if its disk is lost: %w", node, r.Err)
+	}
+	return nil
 }
 
 // Plan is the state of a collection's logs, and what a recovery would keep.
@@ -96,6 +108,9 @@ func buildPlan(ctx context.Context, operations Operations, collection *metapb.Co
 	for index, report := range operations.DescribeNodes(ctx, nodes, collection.Id, freeze) {
 		node := nodes[index]
 		if report.Err != nil {
+			if err := report.checkIsDown(node); err != nil {
+				return nil, err
+			}
 			plan.AbsentNodes = append(plan.AbsentNodes, AbsentNode{Name: node, Err: report.Err})
 			continue
 		}
@@ -199,6 +214,9 @@ func checkStillAbsent(ctx context.Context, operations Operations, plan *Plan) er
 	}
 	request := buildQuarantinesRequest(plan.Collection, make([]uint64, plan.Collection.ShardCount))
 	for index, report := range operations.DescribeNodes(ctx, nodes, plan.Collection.Id, false) {
+		if err := report.checkIsDown(nodes[index]); err != nil {
+			return err
+		}
 		if report.Err == nil && len(report.Replicas) == 0 && plan.lacksQuorum() {
 			response, err := operations.DescribeQuarantines(ctx, nodes[index], request)
 			if err != nil {
