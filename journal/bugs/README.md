@@ -401,3 +401,7 @@ The [journal](../README.md) has the design decisions.
 | [switch-strands-writes](switch-strands-writes.md) | Writes stayed refused after a switch, and nothing reported a stopped mirror | Fixed |
 | [failback-with-alias](failback-with-alias.md) | The manual's failback and change of model failed | Fixed |
 | [switch-alias-escapes-scope](switch-alias-escapes-scope.md) | A scoped key gave itself a lasting alias | Fixed |
+| [recover-gives-up-running-node](recover-gives-up-running-node.md) | A recovery gave up a running log node | Fixed |
+| [flush-node-on-store-copy](flush-node-on-store-copy.md) | A flush node sealed into a copy of the store | Fixed |
+| [backup-target-as-store](backup-target-as-store.md) | A backup target became a cluster's store | Fixed |
+| [dev-copy-shares-store](dev-copy-shares-store.md) | A copied `dev` directory shared its original's store, and nodes outlived `dev` | Fixed |

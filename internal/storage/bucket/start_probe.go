@@ -12,7 +12,8 @@ import (
 // A start probe is an object that a starting flush node writes, and that other nodes must find. A copy of the bucket has the same
 // identity and may have every other object, so only a new object tells the two apart.
 
-const startProbePrefix = "start-probe-"
+// startProbePrefix is a directory, because a directory store takes the absence of an object that it has seen in its root for an unmount.
+const startProbePrefix = "start-probes/"
 
 var startProbeIDPattern = regexp.MustCompile(`^[A-Z2-7]{1,64}$`)
 
