@@ -25,13 +25,16 @@ type tombstone struct{ position, version uint64 }
 type tombstoneIndex struct {
 	partitions [tombstonePartitionCount]map[tombstoneID]tombstone
 	entryCount int64
+	// A map never shrinks, so its memory follows its highest length. peakCounts has that of each partition, and peakSum their sum.
+	peakCounts [tombstonePartitionCount]int
+	peakSum    int64
 	// nextPrunedPartition is where prune continues.
 	nextPrunedPartition int
 }
 
-func (x *tombstoneIndex) locateKey(key []byte) (partition *map[tombstoneID]tombstone, id tombstoneID) {
+func (x *tombstoneIndex) locateKey(key []byte) (partitionIndex int, id tombstoneID) {
 	id = tombstoneID{maphash.Bytes(tombstoneSeeds[0], key), maphash.Bytes(tombstoneSeeds[1], key)}
-	return &x.partitions[id[0]%tombstonePartitionCount], id
+	return int(id[0] % tombstonePartitionCount), id
 }
 
 // recordWrite must see every write in position order.
@@ -40,7 +43,8 @@ func (x *tombstoneIndex) recordWrite(key []byte, position uint64, isDeleted bool
 	if !isIndexed && x.entryCount == 0 {
 		return
 	}
-	partition, id := x.locateKey(key)
+	partitionIndex, id := x.locateKey(key)
+	partition := &x.partitions[partitionIndex]
 	previousCount := len(*partition)
 	switch {
 	case !isIndexed:
@@ -51,28 +55,46 @@ func (x *tombstoneIndex) recordWrite(key []byte, position uint64, isDeleted bool
 		(*partition)[id] = tombstone{position, version}
 	}
 	x.entryCount += int64(len(*partition) - previousCount)
+	if peakCount := x.peakCounts[partitionIndex]; len(*partition) > peakCount {
+		x.resetPeakCount(partitionIndex)
+	} else if 2*len(*partition) < peakCount {
+		x.shrinkPartition(partitionIndex)
+	}
+}
+
+func (x *tombstoneIndex) resetPeakCount(partitionIndex int) {
+	count := len(x.partitions[partitionIndex])
+	x.peakSum += int64(count - x.peakCounts[partitionIndex])
+	x.peakCounts[partitionIndex] = count
+}
+
+// shrinkPartition frees the memory of removed entries, by copying the others to a new map.
+func (x *tombstoneIndex) shrinkPartition(partitionIndex int) {
+	x.partitions[partitionIndex] = maps.Collect(maps.All(x.partitions[partitionIndex]))
+	x.resetPeakCount(partitionIndex)
 }
 
 // prune frees the entries of dropped tombstones, whose positions have left superseded. It checks one partition, and
 // further ones while an eighth of the entries were invalid.
 func (x *tombstoneIndex) prune(superseded *positionSet) {
 	for range tombstonePartitionCount {
-		partition := &x.partitions[x.nextPrunedPartition]
-		x.nextPrunedPartition = (x.nextPrunedPartition + 1) % tombstonePartitionCount
-		previousCount := len(*partition)
-		maps.DeleteFunc(*partition, func(_ tombstoneID, entry tombstone) bool { return !superseded.contains(entry.position) })
-		removedCount := previousCount - len(*partition)
-		if x.entryCount -= int64(removedCount); removedCount*8 < previousCount {
-			return
+		partitionIndex := x.nextPrunedPartition
+		x.nextPrunedPartition = (partitionIndex + 1) % tombstonePartitionCount
+		partition := x.partitions[partitionIndex]
+		previousCount := len(partition)
+		maps.DeleteFunc(partition, func(_ tombstoneID, entry tombstone) bool { return !superseded.contains(entry.position) })
+		removedCount := previousCount - len(partition)
+		x.entryCount -= int64(removedCount)
+		if 8*len(partition) < 7*x.peakCounts[partitionIndex] {
+			x.shrinkPartition(partitionIndex)
 		}
-		if removedCount > 0 {
-			// A map never shrinks.
-			*partition = maps.Collect(maps.All(*partition))
+		if removedCount*8 < previousCount {
+			return
 		}
 	}
 }
 
-func (x *tombstoneIndex) getByteCount() int64 { return x.entryCount * tombstoneEntrySize }
+func (x *tombstoneIndex) getByteCount() int64 { return x.peakSum * tombstoneEntrySize }
 
 // FindDeletedVersion returns the version of key if its last write is a delete that the replica still stores, and otherwise 0.
 func (r *Replica) FindDeletedVersion(key []byte) uint64 { return r.findTombstone(key).version }
@@ -82,8 +104,8 @@ func (r *Replica) findTombstone(key []byte) tombstone {
 	if r.tombstones.entryCount == 0 {
 		return tombstone{}
 	}
-	partition, id := r.tombstones.locateKey(key)
-	if entry, exists := (*partition)[id]; exists && r.superseded.contains(entry.position) {
+	partitionIndex, id := r.tombstones.locateKey(key)
+	if entry, exists := r.tombstones.partitions[partitionIndex][id]; exists && r.superseded.contains(entry.position) {
 		return entry
 	}
 	return tombstone{}
