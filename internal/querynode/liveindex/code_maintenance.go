@@ -44,7 +44,7 @@ func (g *codebookLists) maintainCodedColumns() {
 		keys := terms.ListScalarColumns(maxCodeIdleTime)
 		g.codeMutex.Lock()
 		for _, column := range g.getCodedColumns() {
-			g.refreshColumn(column, slices.Contains(keys, column.key))
+			g.refreshColumn(column, slices.Contains(keys, column.key), refusalTimes)
 		}
 		maps.DeleteFunc(refusalTimes, func(_ termquery.Column, refusalTime time.Time) bool { return time.Since(refusalTime) > refusalDuration })
 		index := slices.IndexFunc(keys, func(key termquery.Column) bool {
@@ -60,17 +60,37 @@ func (g *codebookLists) maintainCodedColumns() {
 	}
 }
 
-// refreshColumn closes, replaces or fills column, if that is due.
-func (g *codebookLists) refreshColumn(column *codedColumn, isFiltered bool) {
-	switch {
-	case !isFiltered || !g.hasMemoryForCodes(0):
+// refreshColumn closes, replaces or fills column, if that is due. It adds a failed replacement to refusalTimes.
+func (g *codebookLists) refreshColumn(column *codedColumn, isFiltered bool, refusalTimes map[termquery.Column]time.Time) {
+	if !isFiltered || !g.hasMemoryForCodes(0) {
 		g.closeColumn(column)
-	case time.Since(column.creationTime) > maxCodeAge || g.getLists().GetRowCount() > maxCodeGrowth*column.firstRowCount:
-		g.openColumn(column.key, column.usage, 1)
-		g.closeColumn(column)
-	default:
-		g.fillColumn(column, urgentWorkerCount)
+		return
 	}
+	isOld := time.Since(column.creationTime) > maxCodeAge || g.getLists().GetRowCount() > maxCodeGrowth*column.firstRowCount
+	if isOld && refusalTimes[column.key].IsZero() {
+		if g.replaceColumn(column) {
+			return
+		}
+		refusalTimes[column.key] = time.Now()
+	}
+	g.fillColumn(column, urgentWorkerCount)
+}
+
+// replaceColumn closes column only if its successor covers every shard that it covers. Old codes are less selective, but still right.
+func (g *codebookLists) replaceColumn(column *codedColumn) (isReplaced bool) {
+	if !g.openColumn(column.key, column.usage, 1) {
+		return false
+	}
+	columns := g.getCodedColumns()
+	successor := columns[len(columns)-1]
+	for shardIndex := range column.coverage {
+		if column.coverage[shardIndex].isCurrent(g) && !successor.coverage[shardIndex].isCurrent(g) {
+			g.closeColumn(successor)
+			return false
+		}
+	}
+	g.closeColumn(column)
+	return true
 }
 
 func (g *codebookLists) hasMemoryForCodes(addedByteCount int64) bool {

@@ -162,3 +162,34 @@ func TestSearchesDecideWhichAttributesHaveCodesWithinTheMemoryLimit(t *testing.T
 		require.Empty(t, f.getCodedColumns())
 	})
 }
+
+func TestCodesOutlastAFailedReplacement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		generator, base := trainBase(t)
+		f := startListFixture(t, base, 0)
+		synctest.Wait()
+		var memoryLimit atomic.Int64
+		memoryLimit.Store(1 << 30)
+		f.collection.GetMemoryLimit = memoryLimit.Load
+		f.overwriteRows(generator.FillRow)
+		compiled, err := filter.Compile(`key.startsWith("1")`)
+		require.NoError(t, err)
+		f.indexTerms(compiled)
+		time.Sleep(2 * checkInterval)
+		first := f.getCodedColumns()[0]
+
+		// The limit has room for half of a second column.
+		usedByteCount := f.collection.getByteCount() + f.getLists().EstimateCodeByteCount()/2
+		memoryLimit.Store(int64(float64(usedByteCount) / maxCodeMemoryUse / ServingMemoryShare))
+		time.Sleep(maxCodeAge + 2*refusalDuration)
+		require.Len(t, f.getCodedColumns(), 1)
+		require.Same(t, first.codes, f.getCodedColumns()[0].codes)
+		require.Equal(t, 111, f.searchByCodes(compiled))
+
+		memoryLimit.Store(1 << 30)
+		time.Sleep(2 * refusalDuration)
+		require.Len(t, f.getCodedColumns(), 1)
+		require.NotSame(t, first.codes, f.getCodedColumns()[0].codes)
+		require.Equal(t, 111, f.searchByCodes(compiled))
+	})
+}
