@@ -111,3 +111,25 @@ func TestShutdownEndsALongPollWithAnEmptyPage(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, page.IsCaughtUp)
 }
+
+func TestWaitsForChangesReserveMemoryForTheirShards(t *testing.T) {
+	const shardCount, callCount = 1024, 32
+	gateway := startGateway(t, 1<<20)
+	_, err := gateway.client.CreateCollection(t.Context(), &veclogv1.CreateCollectionRequest{
+		Name: "feed", Dimension: 1, Metric: "l2", ShardCount: proto.Uint32(shardCount), TombstoneRetention: durationpb.New(time.Hour),
+	})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	results := make(chan error, callCount)
+	for range callCount {
+		go func() {
+			_, err := gateway.client.Changes(ctx, &veclogv1.ChangesRequest{Collection: "feed", Wait: durationpb.New(time.Minute)})
+			results <- err
+		}()
+	}
+	// Each wait takes over 100 KB, so at most 12 fit.
+	for range callCount - 12 {
+		require.Equal(t, codes.ResourceExhausted, status.Code(<-results))
+	}
+}

@@ -21,6 +21,10 @@ const (
 
 const outdatedCheckInterval = time.Second
 
+// A feed holds this memory for each shard of the collection, for each shard of its cursor, and for each call to a query node.
+// With 4,096 shards and two nodes, a waiting feed was measured at 425 KB.
+const feedBytesPerShard, feedBytesPerCursorShard, feedBytesPerNode = 16, 112, 4 << 10
+
 // ChangeFeed reads one page of a change feed, in two rounds. The first asks only for the heads of the shards. The second
 // divides the page's limit among the shards with a backlog, so no query node sends a row that the page cannot take.
 type ChangeFeed struct {
@@ -52,6 +56,17 @@ type ExpiredCursorError struct {
 
 func (e *ExpiredCursorError) Error() string {
 	return fmt.Sprintf("it is at position %d of shard %d, whose deletes through position %d are no longer retained", e.Position, e.Shard, e.DroppedPosition)
+}
+
+// EstimateMemorySize returns the bytes that the feed holds during ReadHeads.
+func (f *ChangeFeed) EstimateMemorySize() int {
+	nodeNames, routes := map[string]bool{}, f.Reader.getRoutes(f.Route.Collection)
+	for index := range f.Cursor.Positions {
+		for _, nodeName := range routes.replicas[f.Cursor.GetShard(index)] {
+			nodeNames[nodeName] = true
+		}
+	}
+	return feedBytesPerShard*int(f.Route.Schema.ShardCount) + feedBytesPerCursorShard*len(f.Cursor.Positions) + feedBytesPerNode*len(nodeNames)
 }
 
 // ReadHeads must precede ReadPage. Until waitEndTime, it waits for a shard to pass the cursor.

@@ -16,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/changecursor"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
@@ -133,6 +134,9 @@ func (r *reader) waitForFeed(ctx context.Context, request *veclogv1.ChangesReque
 		if err != nil {
 			return nil, err
 		}
+		if err := admission.GetReservation(ctx).GrowTo(admission.RequestOverheadBytes + request.SizeVT() + feed.EstimateMemorySize()); err != nil {
+			return nil, err
+		}
 		feed.IsOutdated = func() bool {
 			isCurrent, _ := r.isFeedCurrent(ctx, request, feed) // The check after the wait returns the error.
 			return !isCurrent
@@ -153,7 +157,7 @@ func (r *reader) readChanges(ctx context.Context, request *veclogv1.ChangesReque
 	if err != nil {
 		return nil, err
 	}
-	// A page reserves memory only after its wait, and only for twice its backlog.
+	// A page reserves memory for its rows only after its wait, and only for twice its backlog.
 	space, limit, vectorSize := feed.Route.Space, int(cmp.Or(request.GetLimit(), defaultScanLimit)), 0
 	if limit = min(limit, 2*int(min(feed.GetRemainingCount(), uint64(limit)))+len(feed.Cursor.Positions)); !request.OmitVectors {
 		limit, vectorSize = min(limit, maxChangeVectorBytes/(4*space.Dimension)), space.GetVectorSize()
