@@ -11,6 +11,9 @@ var (
 	branchRepeatedCommit  = harness.RegisterBranch("metadata: retry finds its commit already stored")
 	branchFencedCommit    = harness.RegisterBranch("metadata: commit of a deposed owner is refused")
 
+	branchOldMetaDisk   = harness.RegisterBranch("rollback: the meta disk is older than the store")
+	branchAbandonedSeal = harness.RegisterBranch("rollback: the log assigns the positions of a seal again")
+
 	branchAmbiguousCreate = harness.RegisterBranch("storage: upload lands although its caller times out")
 	branchAmbiguousDelete = harness.RegisterBranch("storage: delete lands although its caller times out")
 	branchSealConflict    = harness.RegisterBranch("storage: seal already exists")

@@ -35,6 +35,7 @@ func (c *cluster) commitManifest(encoded []byte) error {
 		c.RecordBranchIf(!next.Segments[len(next.Segments)-1].IsSeal(), branchRenamedSeal)
 	}
 	c.committed = next
+	c.diskImages = append(c.diskImages, c.copyDisks())
 	c.result.CommitCount++
 	c.scheduleTruncation(next.Checkpoint)
 	for _, q := range c.queryNodes {

@@ -42,6 +42,8 @@ var mutations = []harness.Mutation{
 	harness.Mutate("cursor never expires", cursorFile, "droppedPosition > max(c.Positions[index], c.FirstHeads[index])", "false"),
 	harness.Mutate("cursor forgets its superseding view", cursorFile, "c.SupersedingHeads[index] = applied", ""),
 	harness.Mutate("flush reported before the commit", ownerDirectory+"sealing.go", "{ return m.manifest.Checkpoint }", "{ return m.sealing.buffer.start }"),
+	harness.Mutate("seal of another log adopted", ownerDirectory+"adoption.go", "s.unmatchedHashSum == 0", "true"),
+	harness.Mutate("old manifest accepted", ownerDirectory+"adoption.go", `key != ""`, `key == "-"`),
 	harness.Mutate("seal at the checkpoint collected", ownerDirectory+"garbage.go", "id.Start < b.manifest.Checkpoint", "id.Start <= b.manifest.Checkpoint"),
 	harness.Mutate("output of a later epoch collected", ownerDirectory+"garbage.go", "id.Epoch < b.manifest.Epoch", "true"),
 	harness.Mutate("uncommitted output collected", ownerDirectory+"garbage.go", "min(lowWatermark, pending.id.Sequence-1)", "min(lowWatermark, pending.id.Sequence)"),

@@ -70,6 +70,8 @@ type cluster struct {
 
 	epoch     uint64
 	committed manifest.Manifest
+	// diskImages has the state after each commit.
+	diskImages []diskImage
 	// flushedPosition is the highest position for which an owner would have answered a flush call.
 	flushedPosition uint64
 
@@ -153,13 +155,17 @@ func (c *cluster) runPhases() {
 	c.AdvanceClock(healedPhaseDuration + idlePhaseDuration)
 	harness.CheckCondition(c.result.HandoffCount > handoffCount, "no handoff happened after the faults ended")
 	c.checkConvergence()
-	if c.Random.IntN(3) == 0 {
+	isDropped := c.Random.IntN(3) == 0
+	if isDropped {
 		c.runDropPhase()
 	}
 
 	c.crashAllProcesses()
 	c.DrainEvents()
 	harness.CheckCondition(c.allocator.BufferCount == 0, "%d chunks or segments were never freed", c.allocator.BufferCount)
+	if !isDropped {
+		c.runRollbackPhase()
+	}
 }
 
 func (c *cluster) injectProcessFault() {
