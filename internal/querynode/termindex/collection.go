@@ -31,6 +31,7 @@ const (
 // Collection is the term index of the node's shards of one collection. It implements querynode.CollectionIndex.
 type Collection struct {
 	node      *Node
+	schema    *metapb.Collection
 	id        uint64
 	directory string
 	logger    *slog.Logger
@@ -68,7 +69,7 @@ type columnSet struct {
 // StartCollection returns the index of a collection, whose files are in directory. index may be nil. The files outlast ctx and Stop.
 func (n *Node) StartCollection(ctx context.Context, schema *metapb.Collection, directory string, index *metapb.Index) *Collection {
 	c := &Collection{
-		node: n, id: schema.Id, directory: directory, logger: n.Logger.With("collection", schema.Name),
+		node: n, schema: schema, id: schema.Id, directory: directory, logger: n.Logger.With("collection", schema.Name),
 		startTime: time.Now(), restored: make(chan struct{}), shards: make([]atomic.Pointer[Shard], schema.ShardCount),
 	}
 	c.ctx, c.cancel = context.WithCancel(ctx)

@@ -28,6 +28,8 @@ const (
 type storedState struct {
 	CollectionID uint64
 	Columns      []storedColumn
+	// Branches is indexed by shard.
+	Branches map[uint32]storedBranch
 }
 
 type storedColumn struct {
@@ -102,6 +104,7 @@ func (c *Collection) saveState(now time.Time) {
 		case !s.pending.isComplete && !isOverdue:
 			return
 		}
+		c.labelBranches(state)
 		// Without a state file the next process builds the index again. The previous files must go in any case, for erasure.
 		if err := c.writeState(state); err != nil {
 			s.pending.isComplete = false
@@ -142,7 +145,7 @@ func (c *Collection) encodeSnapshot(s *snapshot) (stored storedState, isObsolete
 			checkpoints[index] = held.checkpoint.Load()
 		}
 	}
-	stored.CollectionID, s.isComplete = c.id, true
+	stored.CollectionID, stored.Branches, s.isComplete = c.id, map[uint32]storedBranch{}, true
 	for columnIndex, target := range s.columns {
 		// The generations are read after the checkpoints, so an unchanged one proves that those belong to the snapshot's replica.
 		state, current := s.states[columnIndex], target.acquireState()
@@ -157,6 +160,9 @@ func (c *Collection) encodeSnapshot(s *snapshot) (stored storedState, isObsolete
 					sealedEnd = checkpoints[run.ShardIndex]
 				}
 				runs[index] = runs[index].trim(&run, sealedEnd)
+				if runs[index].End > run.Start {
+					stored.Branches[run.ShardIndex] = storedBranch{Position: max(stored.Branches[run.ShardIndex].Position, runs[index].End, runs[index].MinApplied)}
+				}
 			}
 			if s.isComplete = s.isComplete && slices.Equal(runs, file.states); file.name != "" && !file.IsCorrupt() {
 				encoded.Files = append(encoded.Files, storedFile{file.name, file.GetChecksum(), time.Unix(0, file.auditTime.Load()), runs})
@@ -229,6 +235,7 @@ func (c *Collection) restoreState() {
 		c.addColumn(termquery.Column{Name: string(stored.Name), Kind: stored.Kind}, min(stored.UseTime, time.Now().Unix()), segments[index])
 	}
 	c.saver.saved = c.takeSnapshot(time.Now())
+	c.startGoroutine(func() { c.discardOtherHistories(state.Branches) })
 }
 
 func (c *Collection) openSegment(stored *storedFile) (*segment, error) {
