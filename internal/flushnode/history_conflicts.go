@@ -61,6 +61,12 @@ func (w *shardWorker) confirmConflict(ctx context.Context, err error, last manif
 	if current, err := w.node.runtime.Meta.GetManifest(ctx, w.id); err != nil || current.Version != last.Version {
 		return ""
 	}
+	headContext, cancel := context.WithTimeout(ctx, inheritanceTimeout)
+	defer cancel()
+	if head, err := w.readHead(headContext); err == nil && head < conflict.StoredEnd {
+		// A rebuild of the metadata would hide the rows that this log has acknowledged since.
+		return fmt.Sprintf("the meta and log disks are older than the objects of collection %s: %v; %s", name, conflict, recovery)
+	}
 	return fmt.Sprintf("the meta disks are older than the objects of collection %s: %v; if log disks are old copies too, %s; "+
 		"otherwise start the meta nodes with their current disks, or else with empty directories and run `veclog declare-lost`", name, conflict, recovery)
 }

@@ -31,6 +31,8 @@ type ConflictError struct {
 	Key string
 	// IsInLog is set if the log lacks rows of that object. Otherwise the manifest lacks a commit, which also happens to a deposed owner.
 	IsInLog bool
+	// StoredEnd is zero, or the last position of the store's segments.
+	StoredEnd uint64
 }
 
 func (e *ConflictError) Error() string {
@@ -56,7 +58,11 @@ func (a *adoption) execute(ctx context.Context, environment *Environment, object
 	if key, err := objects.FindUnknownObject(ctx, listing, a.manifest); err != nil {
 		return err
 	} else if key != "" {
-		return &ConflictError{Key: key}
+		conflict := &ConflictError{Key: key}
+		for _, id := range listing.Segments {
+			conflict.StoredEnd = max(conflict.StoredEnd, id.End)
+		}
+		return conflict
 	}
 	a.result, err = objects.FindLongestSeal(ctx, listing, a.manifest.Checkpoint, func() { environment.Counters.CorruptObjects.Add(1) })
 	if a.result == nil {
