@@ -76,6 +76,9 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		panics:     runtime.Panics,
 
 		getFeatureVersion: func() feature.Version { return runtime.Catalog.GetState().FeatureVersion },
+		readBranches: func(ctx context.Context, schema *metapb.Collection, positions map[uint32][]uint64) (map[uint32]logclient.Branches, error) {
+			return logclient.ReadBranches(ctx, logClient, schema, positions)
+		},
 	})
 	n.registerService(runtime.Server)
 	runtime.AddReadinessCheck(n.checkShardsLoaded)
@@ -128,6 +131,8 @@ type dependencies struct {
 	panics *panics.Recorder
 
 	getFeatureVersion func() feature.Version
+	// readBranches may be nil.
+	readBranches termindex.BranchReader
 
 	metrics *metrics
 	// rebuildSlots bounds the key indexes that are being built, which the memory budget does not yet count.
@@ -199,7 +204,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	n.termIndexes = termindex.NewNode(termindex.Config{
 		Logger: shared.logger, Metrics: factory, Faults: shared.faults, MemoryLimit: shared.memory.termLimit, MapFile: shared.cache.MapFile,
 		BuildWorkerCount: (processors.GetComputeWorkerCount() + 1) / 2, AcquireCore: n.acquireBuildCore, UpdateIndex: shared.manifests.UpdateIndex,
-		CanShareColumns: func() bool { return shared.getFeatureVersion() >= feature.Version5 },
+		CanShareColumns: func() bool { return shared.getFeatureVersion() >= feature.Version5 }, ReadBranches: shared.readBranches,
 	})
 	n.releaseSlots = make(chan struct{}, maxPendingReleases)
 	n.responses = responselimit.New(shared.memory.responseLimit, n.refuseResponse)

@@ -3,6 +3,9 @@ package termindex
 import (
 	"context"
 	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 // A sealed position changes its row only if the whole cluster returns to an earlier state, object store included. A node that keeps
@@ -10,6 +13,9 @@ import (
 
 // branchTimeout bounds the delay of a save while a log has no leader. The state is then saved without branches.
 const branchTimeout = time.Second
+
+// BranchReader has the contract of logclient.ReadBranches.
+type BranchReader func(ctx context.Context, schema *metapb.Collection, positions map[uint32][]uint64) (map[uint32]logclient.Branches, error)
 
 // storedBranch identifies the history of a shard's log through the highest position that the state file depends on.
 type storedBranch struct {

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
@@ -42,8 +41,8 @@ type Config struct {
 	// UpdateIndex is metastore.Store.UpdateIndex. It is called only while CanShareColumns returns true.
 	UpdateIndex     func(ctx context.Context, collectionID uint64, update func(*metapb.Index) (isChanged bool)) error
 	CanShareColumns func() bool
-	// ReadBranches is logclient.ReadBranches. If it is nil, the files of the previous process are not compared with the logs.
-	ReadBranches func(ctx context.Context, schema *metapb.Collection, positions map[uint32][]uint64) (map[uint32]logclient.Branches, error)
+	// Without ReadBranches, the files of the previous process are not compared with the logs.
+	ReadBranches BranchReader
 }
 
 // tuning holds the constants that tests change.
