@@ -14,6 +14,9 @@ const (
 	MaxRequestIDSize = 512
 	// MaxTopK is the limit on the hits of one search.
 	MaxTopK = 16_384
+	// MaxIndexedTargetRecall is the highest target for which the stopping rules of the index have been measured
+	// (journal/list-stopping-rule.md). Query nodes answer a search with a higher target by an exact scan.
+	MaxIndexedTargetRecall = 0.999
 	// MaxBatchSearchCount is the limit on the searches of one batch, and MaxBatchHitCount that on the sum of their offset and top_k.
 	MaxBatchSearchCount = 1024
 	MaxBatchHitCount    = 65_536

@@ -22,7 +22,7 @@ func (s *sample) repeatSearch(ctx context.Context, searcher Searcher, schema *me
 	ctx, cancel := context.WithTimeout(ctx, indexedSearchTimeout)
 	defer cancel()
 	query := s.exactQuery.CloneVT()
-	query.Exact, query.MaxDistance, query.TargetRecall = false, s.maxDistance, raiseTargetRecall(s.targetRecall, level)
+	query.Exact, query.MaxDistance, query.TargetRecall = false, s.maxDistance, raiseTargetRecall(s.targetRecall, level, s.forbidsScan)
 	answer, err := searcher.FindHits(ctx, schema, query)
 	return &sample{hits: sampleHits(answer), position: answer.Position, earlierNeighbors: s.earlierNeighbors}, err
 }
@@ -78,7 +78,7 @@ func findCurrentNeighbors(ctx context.Context, searcher Searcher, schema *metapb
 func (c *comparison) measureLevels(ctx context.Context, searcher Searcher, schema *metapb.Collection) (recallsByLevel levelRecalls, _ error) {
 	var best recalls
 	for level := range recallsByLevel {
-		if level == len(c.answers) && (best.nearest < 1 || best.all < raiseTargetRecall(c.targetRecall, 1)) {
+		if level == len(c.answers) && (best.nearest < 1 || 1-best.all > (1-c.targetRecall)/2) {
 			answer, err := c.repeatSearch(ctx, searcher, schema, level)
 			if err != nil {
 				return recallsByLevel, err

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
@@ -13,6 +14,9 @@ import (
 const (
 	// Each effort level halves the share of the neighbors that query nodes may miss. A search at exactEffortLevel is an exact scan.
 	exactEffortLevel = 6
+	// A collection with over maxScannedComponentCount components in its vectors gets the highest target of the index instead of an exact scan.
+	// Scans of that size would overload the query nodes, so the meter only reports a remaining miss.
+	maxScannedComponentCount = 1 << 26
 	// maxDeficit is measured in searches: it equals three answers without any neighbor. An index that meets its target
 	// rarely reaches it by chance (journal/recall-feedback.md).
 	maxDeficit = 3
@@ -25,6 +29,8 @@ type Effort struct {
 	level int
 	// targetRecall is the caller's target, or 0 if the query still has it.
 	targetRecall float64
+	// forbidsScan is set for a collection above maxScannedComponentCount.
+	forbidsScan bool
 }
 
 // levelRecalls holds the recalls of one sample at each level below exactEffortLevel.
@@ -78,12 +84,16 @@ func (c *effortController) addSample(recallsByLevel levelRecalls, targetRecall f
 	}
 }
 
-// raiseTargetRecall returns the target that query nodes get at level.
-func raiseTargetRecall(targetRecall float64, level int) float64 {
-	if level == exactEffortLevel {
-		return 1
+// raiseTargetRecall returns the target that query nodes get at level. It is never below targetRecall.
+func raiseTargetRecall(targetRecall float64, level int, forbidsScan bool) float64 {
+	raised := 1.0
+	if level < exactEffortLevel {
+		raised = 1 - math.Ldexp(1-targetRecall, -level)
 	}
-	return 1 - math.Ldexp(1-targetRecall, -level)
+	if forbidsScan {
+		return max(min(raised, limits.MaxIndexedTargetRecall), targetRecall)
+	}
+	return raised
 }
 
 // RaiseEffort raises query.TargetRecall if searches of its class would otherwise miss their target. query.TopK is the
@@ -99,9 +109,14 @@ func (m *Meter) RaiseEffort(collectionID uint64, query *querypb.SearchRequest) E
 		return Effort{}
 	}
 	targetRecall := cmp.Or(query.TargetRecall, current.targetRecall)
-	effort := Effort{m.getStratumLocked(current, classifySearch(query, targetRecall, current.targetRecall)).effort.level, targetRecall}
+	rowCount := m.config.Catalog.GetState().Indexes[collectionID].GetCodebook().GetRowCount()
+	effort := Effort{
+		level:        m.getStratumLocked(current, classifySearch(query, targetRecall, current.targetRecall)).effort.level,
+		targetRecall: targetRecall,
+		forbidsScan:  rowCount*uint64(current.schema.Dimension) > maxScannedComponentCount,
+	}
 	if effort.level > 0 {
-		query.TargetRecall = raiseTargetRecall(effort.targetRecall, effort.level)
+		query.TargetRecall = raiseTargetRecall(targetRecall, effort.level, effort.forbidsScan)
 	}
 	return effort
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
@@ -107,6 +108,24 @@ func TestEffortRisesWithAMissAndFallsWithoutIt(t *testing.T) {
 				index.runSearches(t, f.Meter, 2000, query)
 				require.Equal(t, []int{0}, slices.Compact(index.runSearches(t, f.Meter, 1000, query)), "the miss is gone")
 			})
+		})
+	}
+}
+
+func TestEffortNeverMakesTheSearchesOfALargeCollectionExact(t *testing.T) {
+	for _, targetRecall := range []float64{0.95, 0.99} {
+		synctest.Test(t, func(t *testing.T) {
+			f, index := startModelIndex(t, func(float64) float64 { return 0.3 })
+			f.GetState().Collections[1].Dimension, f.GetState().Indexes[1].Codebook.RowCount = 768, 1_000_000
+			index.runSearches(t, f.Meter, 500, &querypb.SearchRequest{TargetRecall: targetRecall})
+			require.True(t, f.describeIndex(1).RecallByKind["unfiltered"].IsBelowTarget)
+
+			query := &querypb.SearchRequest{TargetRecall: targetRecall}
+			f.RaiseEffort(1, query)
+			require.Equal(t, limits.MaxIndexedTargetRecall, query.TargetRecall)
+			query.TargetRecall = 1
+			f.RaiseEffort(1, query)
+			require.Equal(t, 1.0, query.TargetRecall, "the caller asks for a scan")
 		})
 	}
 }

@@ -54,6 +54,7 @@ type sample struct {
 	// maxDistance is nil, or the caller's bound. That of exactQuery may be lower.
 	maxDistance  *float32
 	effortLevel  int
+	forbidsScan  bool
 	isExact      bool
 	hits         []sampledHit
 	position     string
@@ -71,7 +72,9 @@ type sampledHit struct {
 }
 
 func newSample(query *querypb.SearchRequest, answer Answer, targetRecall float64) *sample {
-	s := &sample{targetRecall: targetRecall, effortLevel: answer.Effort.level, isExact: answer.IsExact, takenAt: time.Now()}
+	s := &sample{
+		targetRecall: targetRecall, effortLevel: answer.Effort.level, forbidsScan: answer.Effort.forbidsScan, isExact: answer.IsExact, takenAt: time.Now(),
+	}
 	if answer.IsExact && s.effortLevel == 0 {
 		return s
 	}

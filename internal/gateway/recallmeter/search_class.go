@@ -19,7 +19,7 @@ const (
 
 var kindNames = [kindCount]string{"unfiltered", "filtered", "grouped", "stored_rows"}
 
-// maxTargetExponent includes the targets above 0.999, for which query nodes scan exactly.
+// maxTargetExponent includes the targets above limits.MaxIndexedTargetRecall, for which query nodes scan exactly.
 const maxTargetExponent = 11
 
 // searchClass identifies a stratum. The searches of one class ask the index for similar work, so that one effort level suits them.

@@ -40,7 +40,7 @@ func newMetrics(factory promauto.Factory) metrics {
 		return counters
 	}
 	effortLevels := factory.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "veclog_gateway_recall_effort_level", Help: "Greatest number of times that the gateway halves the allowed misses of searches of a kind, so that they reach their target. At 6 they are exact.",
+		Name: "veclog_gateway_recall_effort_level", Help: "Greatest number of times that the gateway halves the allowed misses of searches of a kind, so that they reach their target. The limit is 6.",
 	}, []string{"collection", "kind"})
 	effortLevels.WithLabelValues("", "")
 	return metrics{

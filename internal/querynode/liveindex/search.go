@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -23,8 +24,6 @@ const (
 	candidatesPerHit  = 16
 	// maxIdleSearcherSize suffices for a search that scans about a million rows.
 	maxIdleSearcherSize = 6 << 20
-	// maxTargetRecall is the highest for which the stopping rules have been measured (journal/list-stopping-rule.md).
-	maxTargetRecall = 0.999
 )
 
 // Search is one use of the lists. It must begin before its views are acquired.
@@ -91,7 +90,7 @@ func (c *Collection) BeginSearch(targetRecall float64, runBlocking func(func()))
 	metadata := c.metadata.Load()
 	targetRecall = cmp.Or(targetRecall, metadata.GetTargetRecall())
 	// Lists are closed only after they have stopped serving.
-	for g := c.serving.Load(); g != nil && metadata != nil && targetRecall <= maxTargetRecall; g = c.serving.Load() {
+	for g := c.serving.Load(); g != nil && metadata != nil && targetRecall <= limits.MaxIndexedTargetRecall; g = c.serving.Load() {
 		if searchEpoch := g.getLists().BeginSearch(); searchEpoch != nil {
 			loadEpoch := g.viewLoaders.BeginRead()
 			// A column may lack codes in the layers that preceded its fill.
@@ -147,7 +146,7 @@ func (s *Search) GetHitShare(topK int) float64 {
 
 // ScaleMissRate multiplies the share of the neighbors that further results may miss by factor.
 func (s *Search) ScaleMissRate(factor float64) {
-	s.targetRecall = min(1-float64(factor*(1-s.targetRecall)), maxTargetRecall)
+	s.targetRecall = min(1-float64(factor*(1-s.targetRecall)), limits.MaxIndexedTargetRecall)
 }
 
 // FindHits needs lists for all views. Its result is valid until the next call, and its rows until End. It is absent unless isAnswered,

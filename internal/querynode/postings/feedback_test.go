@@ -12,15 +12,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/recallmeter"
 )
-
-// maxIndexedTargetRecall is the target above which a query node scans exactly.
-const maxIndexedTargetRecall = 0.999
 
 // recordedIndex gives a gateway's recall meter the merged hits that a corpus has returned for a workload.
 type recordedIndex struct {
@@ -35,7 +33,7 @@ func (r *recordedIndex) GetState() *metastore.CatalogState { return r.state }
 // FindHits takes the index of a query as its only component.
 func (r *recordedIndex) FindHits(_ context.Context, _ *metapb.Collection, query *querypb.SearchRequest) (recallmeter.Answer, error) {
 	target := float32(query.TargetRecall)
-	if query.TargetRecall > maxIndexedTargetRecall {
+	if query.TargetRecall > limits.MaxIndexedTargetRecall {
 		target = 1
 	}
 	hits := r.hitsByTarget[target][int(query.Vector[0])]
@@ -56,7 +54,7 @@ func (c *corpus) recordIndex(t *testing.T, w workload, target float64, nodeCount
 		Indexes:     map[uint64]*metapb.Index{1: {Id: 1, TargetRecall: target, Codebook: &metapb.Codebook{}}},
 	}}
 	for isExact := false; !isExact; target = (1 + target) / 2 {
-		if isExact = target > maxIndexedTargetRecall; isExact {
+		if isExact = target > limits.MaxIndexedTargetRecall; isExact {
 			target = 1
 		}
 		hitsByQuery := make([][]*querypb.Hit, len(w.queries))
