@@ -40,7 +40,7 @@ Each is a function of package `writestate`, which the catalog applies as a compa
 | Who ends a fence | The coordinator; every gateway | The gateways, which already write fences. A compare-and-swap makes their races harmless |
 | When the aliases are announced | Before the fence; at the commit | At the commit, which can still be canceled, after a check before the fence. An announced alias needs the meta nodes for every read, which would then last for the whole fence. Beside a paused gateway the pause therefore stays at several seconds |
 | A supervisor restarts the mirror that a switch has superseded | The last claim wins; the switch wins | The switch, until it fails or copies nothing for 30 s. Otherwise a planned move races with the supervisor in every attempt |
-| A new call or new fields for the commit | Fields of `SetWriteState`; `CompleteSwitch` | A new call. A gateway of 7578b9bf would ignore `validate_only`, and promote |
+| A new call or new fields for the commit | Fields of `SetWriteState`; `CompleteSwitch` | A new call. A gateway of 7578b9bf refuses both, and the commit needs two epochs and the scope of other names |
 | Reads of a retired collection | Refuse all; refuse those through an alias | The second, and the end of its feed. Operators compare the two collections by name before a purge |
 
 Between two clusters, nothing can order a forced promotion of the source and a promotion of the target that is already in transit. The refusal of a plain promotion therefore tells the operator to demote the successor first, which fails that call's compare-and-swap.
@@ -70,4 +70,5 @@ Four HTTP writers ran through three switches, to 256, 8 and 64 shards, with a fi
 | This design | 1.17 to 1.26 s |
 
 The flush under the fence runs during the second that the switch waits for bounded reads. S3 was not measured.
+A gateway of 7578b9bf refuses unknown fields, which the first version had overlooked. The command now repeats such a call without them, so it still mirrors into and moves out of such a cluster.
 A switch needs feature version 6 in the target's cluster, and the command of 7578b9bf can no longer switch within a cluster of that version.

@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -26,7 +28,9 @@ type callGate struct {
 	selectsCall atomic.Pointer[func(request any) bool]
 	// holdsResponse makes the selected call reach the gateway before it is held.
 	holdsResponse atomic.Bool
-	held          chan func() error
+	// refusesVersion6 makes the proxy refuse the fields that feature version 6 has added to SetWriteState.
+	refusesVersion6 atomic.Bool
+	held            chan func() error
 }
 
 func startCallGate(t *testing.T, cluster *harness.Cluster) *callGate {
@@ -44,6 +48,10 @@ func startCallGate(t *testing.T, cluster *harness.Cluster) *callGate {
 }
 
 func (g *callGate) forwardCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
+	change, _ := request.(*veclogv1.SetWriteStateRequest)
+	if g.refusesVersion6.Load() && (change.GetSource() != nil || change.GetHasRows() || change.GetIsSwitching() || change.GetFenceTimeout() != nil) {
+		return nil, status.Error(codes.InvalidArgument, "unknown field number in SetWriteStateRequest")
+	}
 	// An empty message keeps the fields of any response as unknown fields.
 	response := &emptypb.Empty{}
 	send := func(sendCtx context.Context) error {

@@ -197,3 +197,16 @@ func TestMirrorKeepsTheFirstRowsOfAnEmptyTarget(t *testing.T) {
 	insertRows(t, c.Client, "target", buildNumberedRows("second-", 1)...)
 	require.Len(t, scanRowsByKey(t, c.Client, "target"), 2)
 }
+
+// A gateway of feature version 5 refuses each request with a later field.
+func TestMirrorMovesACollectionThroughGatewaysOfVersion5(t *testing.T) {
+	t.Parallel()
+	old, next := harness.StartCluster(t, smallClusterConfig), harness.StartCluster(t, smallClusterConfig)
+	createMirrorSource(t, old.Client, "photos")
+	insertRows(t, old.Client, "photos", buildNumberedRows("key-", 10)...)
+	proxy := startCallGate(t, old)
+	proxy.refusesVersion6.Store(true)
+	require.NoError(t, startMirrorAt(t, proxy.address, "photos", "standby", "--until-caught-up").waitForExit())
+	require.NoError(t, startMirrorAt(t, proxy.address, "photos", "photos", "--target-address", joinAddresses(next), "--switch-alias", "photos").waitForExit())
+	require.Len(t, scanRowsByKey(t, next.Client, "photos"), 10)
+}

@@ -118,7 +118,12 @@ func (s *session) recordCheckpoint(ctx context.Context, checkpoint *veclogv1.Mir
 	request := &veclogv1.RecordMirrorCheckpointRequest{Collection: s.target.Name, ExpectedId: s.target.ID, MirrorProducerId: s.producerID[:], Checkpoint: checkpoint}
 	stored, err := retryCall(ctx, s.mirror, "record the checkpoint", func() (*veclogv1.MirrorCheckpoint, error) {
 		request.IsStalled = checkpoint != nil && time.Since(s.parts.getAdvanceTime()) >= writestate.MirrorTimeout
-		return s.mirror.target.RecordMirrorCheckpoint(ctx, request)
+		stored, err := s.mirror.target.RecordMirrorCheckpoint(ctx, request)
+		if request.IsStalled && isUnknownField(err) {
+			request.IsStalled = false
+			return s.mirror.target.RecordMirrorCheckpoint(ctx, request)
+		}
+		return stored, err
 	})
 	if errors.Is(err, client.ErrConflict) {
 		return nil, fmt.Errorf("%w: %w", errSuperseded, err)

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
+	"strings"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
@@ -58,8 +60,8 @@ func checkTargetSchema(source, target, requested client.Collection) error {
 	case target.Metric != source.Metric:
 		return describeMismatch("metric", target.Metric, source.Metric)
 	case requested.VectorType == "" && target.VectorType != source.VectorType && target.VectorType != client.Float32 &&
-		target.WriteState.Mode == client.Standby && target.WriteState.PeerID != source.ID:
-		return fmt.Errorf("target %q has the vector_type %s, and its new source %q has %s; drop the target, or pass --vector-type %[2]s to round the vectors",
+		slices.Contains(source.PredecessorIDs, target.WriteState.PeerID):
+		return fmt.Errorf("target %q has the vector_type %s, and the successor %q of its source has %s; drop the target, or pass --vector-type %[2]s to round the vectors",
 			target.Name, target.VectorType, source.Name, source.VectorType)
 	case target.ShardCount != cmp.Or(requested.ShardCount, target.ShardCount):
 		return describeMismatch("shard_count", target.ShardCount, requested.ShardCount)
@@ -92,7 +94,18 @@ func listStrongReadOptions(collection client.Collection) []client.ReadOption {
 // after an error only a new description tells whether the change was made.
 func setWriteState(ctx context.Context, c *client.Client, collection client.Collection, request *veclogv1.SetWriteStateRequest) (client.WriteState, error) {
 	request.Collection, request.ExpectedId, request.ExpectedEpoch = collection.Name, collection.ID, &collection.WriteState.Epoch
-	return c.SetWriteState(ctx, request)
+	state, err := c.SetWriteState(ctx, request)
+	if isUnknownField(err) {
+		request.Source, request.HasRows, request.IsSwitching, request.FenceTimeout = nil, false, false, nil
+		return c.SetWriteState(ctx, request)
+	}
+	return state, err
+}
+
+// isUnknownField reports whether a gateway of feature version 5 has refused a field of version 6. The two clusters of a mirror are
+// upgraded at different times, and a mirror needs none of those fields to copy safely.
+func isUnknownField(err error) bool {
+	return errors.Is(err, client.ErrInvalidArgument) && strings.Contains(err.Error(), "unknown field number")
 }
 
 // encodeCollection returns the fields of collection that writestate.ParseCollection reads.
