@@ -134,7 +134,13 @@ func TestStatusReportsAStoppedMirror(t *testing.T) {
 	require.NotContains(t, listProblems(t, c.Client), "standby running")
 	require.Equal(t, 1.0, c.SumMetric("meta", "veclog_cluster_stopped_mirrors"))
 	startMirror(t, c, "source", "stopped").waitUntilCaughtUp()
-	require.NotContains(t, listProblems(t, c.Client), "has stopped")
+	harness.WaitUntil(t, "the report ends", func() bool { return !describeCollection(t, c.Client, "stopped").WriteState.IsMirrorStopped })
+
+	insertRows(t, c.Client, "source", client.Row{Key: "overflow", Vector: []float32{1e10, 1}})
+	for range 2 {
+		require.ErrorContains(t, startMirror(t, c, "source", "failing", "--vector-type", "float16").waitForExit(), "no row is skipped")
+		require.Contains(t, listProblems(t, c.Client), "standby failing has stopped", "each restart of this mirror stores a checkpoint")
+	}
 }
 
 // These are the commands of "Failing over" in docs/changes.md.

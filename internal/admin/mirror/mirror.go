@@ -114,7 +114,7 @@ func (m *Mirror) Run(ctx context.Context) (err error) {
 		switch {
 		case errors.Is(err, errClaimFailed):
 			m.config.Logger.Warn("retrying", "step", "claim the target", "error", err)
-		case errors.Is(err, client.ErrCursorExpired) || errors.Is(err, errTargetRolledBack) || errors.Is(err, errSourceReplaced):
+		case needsNewSession(err):
 			discardsCheckpoint = !errors.Is(err, errSourceReplaced)
 			m.config.Logger.Warn("reading the source again", "cause", err)
 		case !isWaiting:
@@ -127,6 +127,11 @@ func (m *Mirror) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
+}
+
+// needsNewSession reports whether the mirror continues after a session that has ended with err.
+func needsNewSession(err error) bool {
+	return errors.Is(err, client.ErrCursorExpired) || errors.Is(err, errTargetRolledBack) || errors.Is(err, errSourceReplaced)
 }
 
 func connect(ctx context.Context, side string, config client.Config) (*client.Client, error) {

@@ -9,6 +9,8 @@ import (
 
 // partTable holds how far each part of the source's change feed has been written to the target. It is safe for concurrent use.
 type partTable struct {
+	creationTime time.Time
+
 	mutex sync.Mutex
 	parts []partState
 	// changed is closed and replaced by each advance.
@@ -20,14 +22,14 @@ type partState struct {
 	// The target has every write of the part that was acknowledged before copiedTime, which is zero until the part has caught up.
 	copiedTime     time.Time
 	remainingCount uint64
-	// advanceTime is that of the last page, or of the table's creation.
+	// advanceTime is that of the last page, or zero.
 	advanceTime time.Time
 }
 
 func newPartTable(cursors []string) *partTable {
-	t := &partTable{changed: make(chan struct{})}
+	t := &partTable{creationTime: time.Now(), changed: make(chan struct{})}
 	for _, cursor := range cursors {
-		t.parts = append(t.parts, partState{cursor: cursor, advanceTime: time.Now()})
+		t.parts = append(t.parts, partState{cursor: cursor})
 	}
 	return t
 }

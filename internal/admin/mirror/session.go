@@ -53,6 +53,8 @@ type session struct {
 	// hasImportHistory is set once the target has the source's import history, through lastImportRunID.
 	hasImportHistory bool
 	lastImportRunID  uint64
+	// hasFailed is set once the session has met an error that ends the command.
+	hasFailed atomic.Bool
 	// fence is nil until a switch tries to fence the source. It belongs to runToGoal until followSource has returned.
 	fence *sourceFence
 	// lastWriteTime is when the last write to the target succeeded, or when the session began.
@@ -113,11 +115,21 @@ func (s *session) copySource(ctx context.Context, discardsCheckpoint bool) (err 
 	return s.followSource(ctx)
 }
 
+// isStalled reports whether the target receives no changes from some part. A mirror that a supervisor keeps restarting, and that
+// fails each time, thus stays reported as stopped.
+func (s *session) isStalled() bool {
+	advanceTime := s.parts.getAdvanceTime()
+	if advanceTime.IsZero() && !s.target.WriteState.IsMirrorStopped {
+		advanceTime = s.parts.creationTime
+	}
+	return s.hasFailed.Load() || time.Since(advanceTime) >= writestate.MirrorTimeout
+}
+
 // recordCheckpoint stores checkpoint unless it is nil, and returns the stored one.
 func (s *session) recordCheckpoint(ctx context.Context, checkpoint *veclogv1.MirrorCheckpoint) (*veclogv1.MirrorCheckpoint, error) {
 	request := &veclogv1.RecordMirrorCheckpointRequest{Collection: s.target.Name, ExpectedId: s.target.ID, MirrorProducerId: s.producerID[:], Checkpoint: checkpoint}
 	stored, err := retryCall(ctx, s.mirror, "record the checkpoint", func() (*veclogv1.MirrorCheckpoint, error) {
-		request.IsStalled = checkpoint != nil && time.Since(s.parts.getAdvanceTime()) >= writestate.MirrorTimeout
+		request.IsStalled = checkpoint != nil && s.isStalled()
 		stored, err := s.mirror.target.RecordMirrorCheckpoint(ctx, request)
 		if request.IsStalled && isUnknownField(err) {
 			request.IsStalled = false
@@ -209,6 +221,7 @@ func (s *session) followSource(ctx context.Context) error {
 	}
 	tasks.Go(func() error { return s.runToGoal(taskCtx) })
 	err := tasks.Wait()
+	s.hasFailed.Store(ctx.Err() == nil && !errors.Is(err, errGoalReached) && !needsNewSession(err))
 	if !errors.Is(err, errSuperseded) {
 		if saveErr := s.saveLastCheckpoint(ctx); errors.Is(saveErr, errSuperseded) && !errors.Is(err, errGoalReached) {
 			// This is the cause of a refused write.

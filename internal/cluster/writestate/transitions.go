@@ -143,7 +143,11 @@ func Claim(target, source Collection, mirror Mirror) (*metapb.WriteState, error)
 		// A supervisor restarts the mirror that the switch has superseded.
 		return nil, ErrSwitchIsRunning
 	}
-	return &metapb.WriteState{Mode: Standby, Peer: source.Name, PeerId: source.ID, MirrorProducerId: mirror.ProducerID, IsSwitching: mirror.IsSwitching}, nil
+	return &metapb.WriteState{
+		Mode: Standby, Peer: source.Name, PeerId: source.ID, MirrorProducerId: mirror.ProducerID, IsSwitching: mirror.IsSwitching,
+		// Only progress ends this flag. A switch starts without it, because it would otherwise lose its precedence.
+		IsMirrorStopped: current.GetIsMirrorStopped() && !mirror.IsSwitching,
+	}, nil
 }
 
 func checkClaimedSource(target, source Collection, mirror Mirror) error {

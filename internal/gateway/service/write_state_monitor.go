@@ -38,8 +38,8 @@ type writeStateMonitor struct {
 
 // writeStateObservation is the history of one epoch of one collection.
 type writeStateObservation struct {
-	epoch     uint64
-	startTime time.Time
+	epoch, peerID uint64
+	startTime     time.Time
 	// The mirror checkpoint has had checkpointRevision since checkpointTime.
 	checkpointRevision int64
 	checkpointTime     time.Time
@@ -67,8 +67,12 @@ func (m *writeStateMonitor) checkWriteStates(ctx context.Context, state *metasto
 	observations := make(map[uint64]*writeStateObservation, len(state.WriteStates))
 	for id, stored := range state.WriteStates {
 		observed := m.observations[id]
-		if observed == nil || observed.epoch != stored.Epoch {
-			observed = &writeStateObservation{epoch: stored.Epoch, startTime: time.Now(), checkpointTime: time.Now()}
+		if previous := observed; previous == nil || previous.epoch != stored.Epoch {
+			observed = &writeStateObservation{epoch: stored.Epoch, peerID: stored.PeerId, startTime: time.Now(), checkpointTime: time.Now()}
+			if previous != nil && previous.peerID == stored.PeerId && !stored.IsSwitching {
+				// The restart of a mirror is no progress.
+				observed.checkpointRevision, observed.checkpointTime = previous.checkpointRevision, previous.checkpointTime
+			}
 		}
 		observations[id] = observed
 		if state.IsDropped(id) || state.Fenced[id] {
@@ -76,6 +80,8 @@ func (m *writeStateMonitor) checkWriteStates(ctx context.Context, state *metasto
 		}
 		if hasRunningMirror(stored) {
 			m.observeCheckpoint(ctx, id, observed)
+		} else {
+			observed.checkpointTime = time.Now()
 		}
 		if repair := m.selectRepair(id, stored, observed); repair != nil && observed.repairMutex.TryLock() {
 			go func() {
