@@ -200,6 +200,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [placement](placement.md) | The coordinator's greedy planner | Current |
 | [meta-membership](meta-membership.md) | Bootstrap and rejoining of meta nodes | Current |
 | [meta-recovery](meta-recovery.md) | Rebuilding the metadata without losing the logs | Current |
+| [history-identity](history-identity.md) | Telling a history from one that reuses its revisions and positions | Current |
 | [metadata-client](metadata-client.md) | Failover and fencing in the etcd client | Current |
 | [feature-version](feature-version.md) | One feature version for rolling upgrades | Current |
 | [feature-version-1-removal](feature-version-1-removal.md) | Dropping version 1, and other deletions considered | Current |

@@ -69,4 +69,3 @@ A cursor of 256 shards grows from 370 to 727 characters. We did not time the res
 - If compaction has dropped the last rows that both histories share, `recover` cannot tell them from new ones, and applies them again.
 - If the meta disks and all log disks are old, a snapshot that was created since is unknown, and its document is deleted like that of a deleted snapshot.
 - A mirror that is killed loses the last second of its cursors. A rollback of its source into that second goes unnoticed.
-- An import's record still names no history, so a repeat after a rollback may skip the lost rows.

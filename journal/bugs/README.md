@@ -290,6 +290,11 @@ The [journal](../README.md) has the design decisions.
 | [import-writer-metadata](import-writer-metadata.md) | Import ignored the types that Spark and fastparquet record, and read the files of other tools as data | Fixed |
 | [meta-election-without-longest-log](meta-election-without-longest-log.md) | Meta nodes elected a leader without a committed entry | Fixed |
 | [meta-only-voter-copy](meta-only-voter-copy.md) | A disk of an only meta voter split the metadata | Fixed |
+| [old-meta-disk-deletes-segments](old-meta-disk-deletes-segments.md) | With an old meta disk, a flush node deleted the only copies of flushed rows | Fixed |
+| [old-meta-disk-overwrites-copies](old-meta-disk-overwrites-copies.md) | An old meta disk overwrote the log nodes' copies of the catalog | Fixed |
+| [abandoned-seal-replaces-rows](abandoned-seal-replaces-rows.md) | A seal of an abandoned history replaced newly acknowledged rows | Fixed |
+| [mirror-skips-after-rollback](mirror-skips-after-rollback.md) | A mirror skipped rows after a rollback of either cluster | Fixed |
+| [term-files-of-another-history](term-files-of-another-history.md) | A query node kept the terms of rows that a rollback had undone | Fixed |
 | [meta-five-restart-waits](meta-five-restart-waits.md) | One of five meta nodes waited for two dead peers | Fixed |
 | [log-unavoidable-waits](log-unavoidable-waits.md) | Two intact log replicas wait where d25c06e served | Documented |
 | [query-link-overload](query-link-overload.md) | Goodput falls in an overload of the query nodes' links | Open |
