@@ -124,6 +124,11 @@ func (c *Collection) addMemoryBytes(change int64) {
 	c.node.memoryByteCount.Add(change)
 }
 
+func (c *Collection) addMemtableBytes(change int64) {
+	c.addMemoryBytes(change)
+	c.node.memtableByteCount.Add(change)
+}
+
 // GetMemoryUse returns the bytes of the memtables, of the running builds and merges, and of the segments that could not be written.
 func (c *Collection) GetMemoryUse() (servingByteCount, rebuildByteCount int64) {
 	return c.memoryByteCount.Load(), 0
@@ -255,8 +260,13 @@ func (c *Collection) maintainColumns(now time.Time) {
 	c.removeColumns(func(target *column) bool {
 		return target.key.Kind != termquery.KindWords && now.Sub(time.Unix(target.useTime.Load(), 0)) > maxIdleTime
 	})
+	maxAge := min(maxMemtableAge, c.node.getErasureDelay()/2)
+	if c.node.memtableByteCount.Load() > c.node.MemoryLimit*3/4 {
+		// Many small memtables would otherwise keep the memory from the columns that get rows.
+		maxAge = 0
+	}
 	for _, target := range c.getColumns() {
-		target.freezeOldMemtable(now.Add(-min(maxMemtableAge, c.node.getErasureDelay()/2)))
+		target.freezeOldMemtable(now.Add(-maxAge))
 		target.requestMerges()
 		if target.builds.failure.Load() != nil {
 			target.builds.request()

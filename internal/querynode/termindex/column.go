@@ -34,6 +34,10 @@ type column struct {
 	flushes, builds task
 	merges          [sizeClassCount]task
 	isBuilding      atomic.Bool
+	// isRemoved is set before isClosed, for those who do not hold the lock.
+	isRemoved atomic.Bool
+	// skippedRowCount counts the rows that addRecord has left uncovered since it last requested a build.
+	skippedRowCount atomic.Int64
 	// extractors holds values of type *termquery.Extractor.
 	extractors sync.Pool
 
@@ -108,7 +112,9 @@ func (c *column) getActiveMemtableLocked() *memtable {
 		table := c.takeSpareTableLocked()
 		if table == nil {
 			table = newTermTable(c.key, true)
-			table.reserveLike(&c.previousSize)
+			if node := c.collection.node; node.memtableByteCount.Load()+c.previousSize.getByteCount() <= node.MemoryLimit/2 {
+				table.reserveLike(&c.previousSize)
+			}
 		}
 		c.memtables = append(c.memtables, &memtable{termTable: table, spans: make([]span, len(c.generations)), creationTime: time.Now()})
 	}
@@ -133,37 +139,30 @@ func (c *column) prepareSpareTable() {
 	defer c.unlock()
 	if !c.isClosed {
 		c.spareTable = table
-		c.collection.addMemoryBytes(table.getAllocatedByteCount())
+		c.collection.addMemtableBytes(table.getAllocatedByteCount())
 	}
 }
 
 // takeSpareTableLocked returns nil if there is no spareTable.
 func (c *column) takeSpareTableLocked() (table *termTable) {
 	if table, c.spareTable = c.spareTable, nil; table != nil {
-		c.collection.addMemoryBytes(-table.getAllocatedByteCount())
+		c.collection.addMemtableBytes(-table.getAllocatedByteCount())
 	}
 	return table
 }
 
-// accountMemtableLocked freezes the active memtable if it is full. The application of records never waits for a flush, so beyond
-// the memory limit it discards the memtable instead, and a build indexes those rows later.
+// accountMemtableLocked freezes the active memtable if it is full.
 func (c *column) accountMemtableLocked(active *memtable) {
 	node := c.collection.node
 	if byteCount := active.getAllocatedByteCount(); byteCount != active.byteCount {
-		c.collection.addMemoryBytes(byteCount - active.byteCount)
+		c.collection.addMemtableBytes(byteCount - active.byteCount)
 		active.byteCount = byteCount
 	}
-	memoryByteCount, maxByteCount := node.memoryByteCount.Load(), min(maxMemtableByteCount, node.MemoryLimit/16)
-	if memoryByteCount > node.MemoryLimit*3/4 {
+	maxByteCount := min(maxMemtableByteCount, node.MemoryLimit/16)
+	if node.memoryByteCount.Load() > node.MemoryLimit*3/4 {
 		maxByteCount = minMemtableByteCount
 	}
-	switch {
-	case len(active.rowIDs) < node.memtableRowCount && active.getSize().getByteCount() < maxByteCount:
-	case memoryByteCount > node.MemoryLimit && c.frozenCount > 0:
-		c.removeMemtableLocked(active)
-		c.previousSize = tableSize{}
-		c.builds.request()
-	default:
+	if len(active.rowIDs) >= node.memtableRowCount || active.getSize().getByteCount() >= maxByteCount {
 		c.previousSize = active.getSize()
 		c.frozenCount++
 		c.flushes.request()
@@ -188,7 +187,7 @@ func (c *column) removeMemtableLocked(table *memtable) {
 	if index := slices.Index(c.memtables, table); index >= 0 {
 		c.memtables = slices.Delete(c.memtables, index, index+1)
 		c.frozenCount -= int(convertBool(index < c.frozenCount))
-		c.collection.addMemoryBytes(-table.byteCount)
+		c.collection.addMemtableBytes(-table.byteCount)
 	}
 }
 
@@ -336,6 +335,7 @@ func (c *column) retainLayout() *layout {
 }
 
 func (c *column) close() {
+	c.isRemoved.Store(true)
 	c.lock()
 	defer c.unlock()
 	for c.isClosed = true; len(c.memtables) > 0; {

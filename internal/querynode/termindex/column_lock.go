@@ -54,9 +54,10 @@ func (c *column) addDeferredRows() {
 	c.unlock()
 }
 
-func (c *column) deferRow(shardIndex uint32, position uint64, row rowTerms) {
+// deferRow returns the bytes that the caller must add to the collection's memtables.
+func (c *column) deferRow(shardIndex uint32, position uint64, row rowTerms) (byteCount int) {
 	added := &deferredRow{shardIndex: shardIndex, position: position, row: rowTerms{append(make([]byte, 0, len(row.terms)+termKeySize), row.terms...), slices.Clone(row.ends)}}
-	byteCount := len(row.terms) + 4*len(row.ends) + deferredRowOverhead
+	byteCount = len(row.terms) + 4*len(row.ends) + deferredRowOverhead
 	for isAdded := false; !isAdded; isAdded = c.lastDeferred.CompareAndSwap(added.previous, added) {
 		if added.previous, added.byteCount = c.lastDeferred.Load(), byteCount; added.previous != nil {
 			added.byteCount += added.previous.byteCount
@@ -67,6 +68,7 @@ func (c *column) deferRow(shardIndex uint32, position uint64, row rowTerms) {
 	} else if added.byteCount >= deferredBatchByteCount && added.byteCount-byteCount < deferredBatchByteCount {
 		c.collection.startGoroutine(c.addDeferredRows)
 	}
+	return byteCount
 }
 
 func (c *column) addDeferredRowsLocked() {
@@ -80,10 +82,21 @@ func (c *column) addDeferredRowsLocked() {
 	for _, deferred := range slices.Backward(rows) {
 		c.addRowLocked(deferred.shardIndex, deferred.position, deferred.row)
 	}
+	c.collection.addMemtableBytes(-int64(rows[0].byteCount))
 }
 
-// addRecord adds the rows of committed above the position after.
+// addRecord adds the rows of committed above the position after. The application of records never waits for a flush, so while the
+// node's memtables are at the memory limit it leaves the rows uncovered. A lookup then evaluates its filter on them, and requests their build.
 func (c *column) addRecord(shardIndex uint32, firstPosition, after uint64, committed record.Record) {
+	if node := c.collection.node; node.memtableByteCount.Load() >= node.MemoryLimit {
+		// A build for each record would write a file for each.
+		if c.skippedRowCount.Add(int64(committed.RowCount())) >= int64(node.memtableRowCount) {
+			c.skippedRowCount.Store(0)
+			c.builds.request()
+		}
+		return
+	}
+	byteCount := 0
 	extractor := c.extractors.Get().(*termquery.Extractor)
 	defer c.extractors.Put(extractor)
 	for index, written := range committed.RowsWithoutVectors() {
@@ -92,7 +105,12 @@ func (c *column) addRecord(shardIndex uint32, firstPosition, after uint64, commi
 			if !written.Deleted {
 				row.terms, row.ends = extractor.ExtractTerms(written.Key, written.Attributes)
 			}
-			c.deferRow(shardIndex, position, row)
+			byteCount += c.deferRow(shardIndex, position, row)
 		}
+	}
+	c.collection.addMemtableBytes(int64(byteCount))
+	if c.isRemoved.Load() {
+		// No later holder of the lock would free these rows.
+		c.addDeferredRows()
 	}
 }

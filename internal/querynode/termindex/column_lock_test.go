@@ -1,6 +1,7 @@
 package termindex
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -53,4 +54,30 @@ func TestNextMemtableIsAllocatedAheadWhileRowsArriveAndMemorySuffices(t *testing
 	defer f.collection.addMemoryBytes(-f.node.MemoryLimit / 4)
 	spare, _ = fillMemtable()
 	require.Nil(t, spare)
+}
+
+func TestMemtablesOfManyColumnsStayWithinTheMemoryLimit(t *testing.T) {
+	const memoryLimit = 256 << 10
+	f := newFixture(t, 2, func(n *Node) { n.MemoryLimit = memoryLimit })
+	for index := range MaxColumnCount {
+		f.requireIndexed(fmt.Sprintf("attributes.a%d < 100", index))
+	}
+	for row := range 500 {
+		values := map[string]any{}
+		for index := range MaxColumnCount {
+			values[fmt.Sprint("a", index)] = row
+		}
+		f.writeRows(f.shards[row%2], f.newRow(fmt.Sprint(row), values))
+		for _, target := range f.collection.getColumns()[:row%MaxColumnCount] {
+			target.addDeferredRows()
+		}
+		require.Less(t, f.node.memoryByteCount.Load(), int64(2*memoryLimit))
+	}
+	_, err := f.checkCurrentLookup("attributes.a7 < 400")
+	require.NoError(t, err)
+	f.requireIndexed("attributes.a7 < 400")
+
+	f.collection.maintainColumns(time.Now().Add(time.Second))
+	f.waitUntilIdle()
+	require.Zero(t, f.node.memtableByteCount.Load(), "young memtables are flushed while memory is short")
 }

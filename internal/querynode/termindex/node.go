@@ -62,6 +62,8 @@ type Node struct {
 	flushSlots, buildSlots         *semaphore.Weighted
 	mergeSlots                     [sizeClassCount]*semaphore.Weighted
 	memoryByteCount, diskByteCount atomic.Int64
+	// memtableByteCount is the part of memoryByteCount that holds applied rows: the deferred ones, the memtables and the spare tables.
+	memtableByteCount atomic.Int64
 	// purgeDelay is a time.Duration, or 0 if it is unknown.
 	purgeDelay atomic.Int64
 	// collections is a set of *Collection.
