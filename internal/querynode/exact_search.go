@@ -139,8 +139,13 @@ func (n *queryNode) scanViews(ctx context.Context, space vector.Space, job *sche
 		query := &batch[index]
 		query.searchQuery, scanQueries[index] = &queries[index], queries[index].Query
 		if query.filter != nil || query.grouping != nil {
-			query.lookup = lookUpTerms(query.terms, query.filter.getSelector(), input.coverage, input.viewPointers)
+			query.lookup = lookUpTerms(query.terms, query.filter, input.coverage, input.viewPointers)
 			defer query.lookup.release()
+			if query.lookup.isRefused {
+				// The scan continues for the other queries of the batch.
+				query.lookup.uncoverAllRows()
+				query.filter.stopEvaluation()
+			}
 		}
 		if query.filter != nil {
 			query.limited = &limitedFilter{rowFilter: query.filter, rejectionLimit: query.lookup.getRejectionLimit(query.TopK)}

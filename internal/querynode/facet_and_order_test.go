@@ -256,11 +256,11 @@ func TestFacetsBeyondTheNodesMemoryAreRefused(t *testing.T) {
 		return status.Code(err)
 	}
 	memory := m.node.memory
-	memory.facetBytes.Add(memory.responseLimit / 2)
+	releaseMemory := fillReadBudget(&memory.reads, memory.reads.limit)
 	require.Equal(t, codes.ResourceExhausted, countTitles(), "other counts hold the memory")
-	memory.facetBytes.Add(-memory.responseLimit / 2)
+	releaseMemory()
 	require.Equal(t, codes.OK, countTitles())
 	memory.responseLimit = 100_000
 	require.Equal(t, codes.InvalidArgument, countTitles(), "no retry can succeed")
-	require.Zero(t, memory.facetBytes.Load())
+	requireEmptyBudget(t, &memory.reads)
 }

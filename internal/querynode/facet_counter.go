@@ -37,9 +37,9 @@ type facetCounter struct {
 	// mutex guards the remaining fields. Its holder may wait for a core, so no other worker holds one while it waits for the mutex.
 	mutex  sync.Mutex
 	facets []countedFacet
-	// chargedSize is the part of memoryBudget.facetBytes that belongs to this counter.
-	chargedSize int
-	rowIDs      []termindex.RowID
+	// tables is charged the memory of facets.
+	tables memoryCharge
+	rowIDs []termindex.RowID
 	// isAnySkipped[i] is set if i is among the skippedIndexes of any facet.
 	isAnySkipped []bool
 }
@@ -58,8 +58,8 @@ func getFacetColumnName(name string) string {
 }
 
 // startFacetCount returns a counter of the attributes with names among the candidates of lookup. The caller must call release.
-func (n *queryNode) startFacetCount(lookup *termLookup, names []string) *facetCounter {
-	counter := &facetCounter{memory: n.memory, lookup: lookup, facets: make([]countedFacet, len(names))}
+func (n *queryNode) startFacetCount(ctx context.Context, lookup *termLookup, names []string) *facetCounter {
+	counter := &facetCounter{memory: n.memory, lookup: lookup, facets: make([]countedFacet, len(names)), tables: memoryCharge{memory: getReadMemory(ctx)}}
 	selectedCount := lookup.estimateCandidateCount() - lookup.uncoveredRowCount
 	var listApplied []uint64
 	if selectedCount >= lookup.liveRowCount/listPostingRatio {
@@ -75,7 +75,7 @@ func (n *queryNode) startFacetCount(lookup *termLookup, names []string) *facetCo
 }
 
 func (c *facetCounter) release() {
-	c.memory.facetBytes.Add(-int64(c.chargedSize))
+	c.tables.release()
 	for index := range c.facets {
 		if column := c.facets[index].column; column != nil {
 			column.Release()
@@ -186,16 +186,14 @@ func (c *facetCounter) chargeMemory() error {
 			size += c.facets[index].column.GetMemorySize()
 		}
 	}
-	total, limit := c.memory.facetBytes.Add(int64(size-c.chargedSize)), c.memory.responseLimit/2
-	switch c.chargedSize = size; {
-	case total <= limit:
-		return nil
-	case int64(size) > limit:
+	if limit := c.memory.responseLimit / 2; int64(size) > limit {
 		return status.Errorf(codes.InvalidArgument, "facets: the matching rows have too many distinct values for the %d bytes in which a query node counts them; "+
 			"narrow the filter, or request fewer facets", limit)
-	default:
-		return status.Errorf(codes.ResourceExhausted, "the facets of concurrent counts exceed %d bytes", limit)
 	}
+	if !c.tables.growTo(int64(size)) {
+		return errReadMemoryExhausted
+	}
+	return nil
 }
 
 // summarizeFacets ends the count on a core of job. All calls of addMatches must have returned.

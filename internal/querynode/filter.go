@@ -14,9 +14,15 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
+// A compiled filter was measured at 12 to 22 bytes for each byte of its expression, and at 123 if it is interpreted.
+// Only lists of values make an expression much longer than maxInterpretedSize.
+const compiledSizeRatio, interpretedSizeRatio, maxInterpretedSize = 24, 100, 16 << 10
+
 // rowFilter applies the filter of one search. The scanner's workers call it concurrently.
 type rowFilter struct {
 	compiled *filter.Filter
+	// memory is that of the read, or nil.
+	memory *readMemory
 	// err is set by the first row that exceeds the filter's cost limit, or by stopEvaluation.
 	err atomic.Pointer[error]
 }
@@ -26,11 +32,18 @@ func compileRowFilter(ctx context.Context, expression string) (*rowFilter, error
 	if expression == "" {
 		return nil, nil
 	}
+	memory := getReadMemory(ctx)
+	if !memory.chargeFilter(compiledSizeRatio * len(expression)) {
+		return nil, ctx.Err()
+	}
 	compiled, err := filter.CompileContext(ctx, expression, filter.Options{})
 	if err != nil {
 		return nil, err
 	}
-	return &rowFilter{compiled: compiled}, nil
+	if compiled.IsExpensive() && !memory.chargeFilter(interpretedSizeRatio*min(len(expression), maxInterpretedSize)) {
+		return nil, ctx.Err()
+	}
+	return &rowFilter{compiled: compiled, memory: memory}, nil
 }
 
 // convertRequestError returns the status of a request that is invalid, or whose context ended before its filter was compiled.
@@ -116,6 +129,14 @@ func (f *rowFilter) getSelector() *termquery.Selector {
 		return nil
 	}
 	return f.compiled.GetSelector()
+}
+
+// getMemory may be called on a nil filter.
+func (f *rowFilter) getMemory() *readMemory {
+	if f == nil {
+		return nil
+	}
+	return f.memory
 }
 
 // isExpensive may be called on a nil filter.

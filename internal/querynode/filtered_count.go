@@ -38,7 +38,7 @@ func (n *queryNode) countMatches(ctx context.Context, indexes *collectionIndexSe
 	kind, workerCount := uint8(kindRowRead), n.cores.GetCoreCount()
 	var facets *facetCounter
 	if len(request.Facets) > 0 {
-		facets = n.startFacetCount(read.termLookup, request.Facets)
+		facets = n.startFacetCount(ctx, read.termLookup, request.Facets)
 		defer facets.release()
 		// Further workers would only wait for the tables, unless they have a filter to evaluate.
 		if kind |= kindGrouped; read.omitsSelectedRows {

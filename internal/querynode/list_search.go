@@ -74,7 +74,11 @@ func (a listSearch) run(ctx context.Context, core *scheduler.Core, cost *searchC
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	core.Abort = func() { cancel(nil) }
+	// A search that holds a core is one of few. It is charged before it may wait beside many others.
+	buffers := memoryCharge{memory: getReadMemory(ctx)}
+	defer buffers.release()
 	core.OnSliceEnd = func() {
+		buffers.growTo(search.GetByteCount())
 		// A search in a new topic is about a hundred times cheaper once that has an extension.
 		if read.leaveEpoch(); search.IsOutdated() {
 			cancel(errCodebookExtended)
@@ -100,7 +104,7 @@ func (a listSearch) searchViews(
 	query := postings.Query{Vector: a.query.Vector, TopK: a.query.TopK, MaxDistance: a.query.MaxDistance, Yield: core.Yield}
 	var lookup *termLookup
 	if a.query.filter != nil || a.query.grouping != nil {
-		lookup = lookUpTerms(a.indexes.terms, a.query.filter.getSelector(), coverage, views)
+		lookup = lookUpTerms(a.indexes.terms, a.query.filter, coverage, views)
 		defer lookup.release()
 	}
 	var result postings.Result

@@ -16,7 +16,7 @@ const (
 	maxSpillFileSize   = 8 << 20
 	spillWriterCount   = 4
 	memoryPollInterval = 20 * time.Millisecond
-	// maxBufferBytes caps the memory of responses, that of unmapped segments, and that of idle searchers. None grows with the number of rows.
+	// maxBufferBytes caps the memory of responses, of unmapped segments, of large reads and of idle searchers.
 	maxBufferBytes = 1 << 30
 	// keyIndexFreeMultiple divides the index memory as the log nodes divide their budgets: a collection may hold this
 	// multiple of what is still free. Alone it gets 8/9, and the other collections can still grow after that.
@@ -57,8 +57,8 @@ type memoryBudget struct {
 	responseLimit int64
 	// idleSearcherLimit bounds the large buffers that finished searches leave to later ones. It is not reserved, because they expire within seconds.
 	idleSearcherLimit int64
-	// facetBytes is the memory of the facets that are being counted, which is limited to half as much.
-	facetBytes atomic.Int64
+	// reads bounds the buffers of waiting and running reads. Large ones get half of it, and it is not reserved either.
+	reads readBudget
 	// heapLimit is the garbage collector's limit, which does not count mapped chunks.
 	heapLimit int64
 	// garbageBytes is the part of heapLimit that is reserved for garbage.
@@ -71,6 +71,7 @@ func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	b.spillNeeded, b.collectionKeyIndexBytes = wait.NewSignal(), map[uint64]int64{}
 	b.responseLimit = min(memoryLimit/16, maxBufferBytes)
 	b.idleSearcherLimit = min(memoryLimit/16, maxBufferBytes)
+	b.reads.limit = 2 * min(memoryLimit/16, maxBufferBytes)
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
 	b.retainedLimit = min(b.spillThreshold, memoryLimit/4-b.spillThreshold)
 	// The reserve covers the allocator's free list, and the heap's overshoot while a collection runs.

@@ -69,6 +69,10 @@ type rowScan struct {
 
 // Scan implements querypb.QueryServer.
 func (n *queryNode) Scan(ctx context.Context, request *querypb.ScanRequest) (*querypb.ScanResponse, error) {
+	return runWithinBudget(ctx, &n.memory.reads, request, n.answerScan)
+}
+
+func (n *queryNode) answerScan(ctx context.Context, request *querypb.ScanRequest) (*querypb.ScanResponse, error) {
 	if err := n.admitRead(); err != nil {
 		return nil, err
 	}

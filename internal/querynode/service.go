@@ -56,6 +56,10 @@ func (n *queryNode) finishRead() { n.pendingReadCount.Add(-1) }
 
 // Search implements querypb.QueryServer.
 func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) (*querypb.SearchResponse, error) {
+	return runWithinBudget(ctx, &n.memory.reads, request, n.answerSearch)
+}
+
+func (n *queryNode) answerSearch(ctx context.Context, request *querypb.SearchRequest) (*querypb.SearchResponse, error) {
 	if err := n.admitRead(); err != nil {
 		return nil, err
 	}
@@ -215,6 +219,10 @@ func setRowVector(row *querypb.Row, stored []byte, vectorType vectortype.Type) {
 
 // Count implements querypb.QueryServer.
 func (n *queryNode) Count(ctx context.Context, request *querypb.CountRequest) (*querypb.CountResponse, error) {
+	return runWithinBudget(ctx, &n.memory.reads, request, n.answerCount)
+}
+
+func (n *queryNode) answerCount(ctx context.Context, request *querypb.CountRequest) (*querypb.CountResponse, error) {
 	if err := n.admitRead(); err != nil {
 		return nil, err
 	}

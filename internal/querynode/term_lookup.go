@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -32,11 +33,16 @@ type termLookup struct {
 	omitsSelectedRows bool
 	// refinements are the results of lookUpRefinement.
 	refinements []*termLookup
+	// memory has been charged chargedBytes for matches and its masks.
+	memory       *readMemory
+	chargedBytes atomic.Int64
+	// isRefused is set if matches does not fit memory, which has then canceled the read.
+	isRefused bool
 }
 
-// lookUpTerms takes the views of coverage.Shards. selector may be nil. The caller must release the result.
-func lookUpTerms(terms *termindex.Collection, selector *termquery.Selector, coverage *querypb.Coverage, views []*replica.View) *termLookup {
-	l := &termLookup{terms: terms, selector: selector}
+// lookUpTerms takes the views of coverage.Shards. filter may be nil. The caller must release the result.
+func lookUpTerms(terms *termindex.Collection, filter *rowFilter, coverage *querypb.Coverage, views []*replica.View) *termLookup {
+	l := &termLookup{terms: terms, selector: filter.getSelector(), memory: filter.getMemory()}
 	if len(views) > 0 {
 		shardCount := slices.Max(coverage.Shards) + 1
 		l.views, l.applied = make([]*replica.View, shardCount), make([]uint64, shardCount)
@@ -55,10 +61,20 @@ func (l *termLookup) findMatches() {
 		return
 	}
 	l.matches = l.terms.Lookup(l.selector, l.applied)
+	l.matches.ChargeMask = l.chargeMemory
+	l.isRefused = !l.chargeMemory(l.matches.GetMaxByteCount())
 	l.uncovered = l.matches.GetUncoveredRanges()
 	for _, positions := range l.uncovered {
 		l.uncoveredRowCount += min(int64(positions.End-positions.Start), l.views[positions.ShardIndex].LiveRowCount())
 	}
+}
+
+func (l *termLookup) chargeMemory(byteCount int64) (isAdmitted bool) {
+	isAdmitted = l.memory.charge(byteCount)
+	if isAdmitted {
+		l.chargedBytes.Add(byteCount)
+	}
+	return isAdmitted
 }
 
 // uncoverAllRows makes every row a candidate. It must precede all reads of matches.
@@ -76,6 +92,7 @@ func (l *termLookup) release() {
 	if l.matches != nil {
 		l.matches.Release()
 	}
+	l.memory.release(l.chargedBytes.Swap(0))
 	for _, refinement := range l.refinements {
 		refinement.release()
 	}
@@ -83,7 +100,10 @@ func (l *termLookup) release() {
 
 // lookUpRefinement returns the lookup of the rows that both l and selector select. l releases it, and reports its errors.
 func (l *termLookup) lookUpRefinement(selector *termquery.Selector) *termLookup {
-	refinement := &termLookup{terms: l.terms, selector: termquery.Intersect(l.selector, selector), views: l.views, applied: l.applied, liveRowCount: l.liveRowCount}
+	refinement := &termLookup{
+		terms: l.terms, selector: termquery.Intersect(l.selector, selector), views: l.views, applied: l.applied, liveRowCount: l.liveRowCount,
+		memory: l.memory,
+	}
 	refinement.findMatches()
 	l.refinements = append(l.refinements, refinement)
 	return refinement
@@ -230,7 +250,7 @@ func beginFilteredRead(indexes *collectionIndexSet, shards []*servedShard, filte
 	}()
 	coverage := loadViews(read.epoch, shards, func(_ *servedShard, view *replica.View) { read.views = append(read.views, view) })
 	read.leaveEpoch()
-	lookup = lookUpTerms(indexes.terms, filter.getSelector(), coverage, read.views)
+	lookup = lookUpTerms(indexes.terms, filter, coverage, read.views)
 	return &filteredRead{lookup, read, coverage}
 }
 

@@ -66,7 +66,7 @@ func (t *textQuery) restrictFilter(base *rowFilter) *rowFilter {
 	case base == nil:
 		return &rowFilter{compiled: filter.RequireText(nil, t.Query)}
 	default:
-		return &rowFilter{compiled: filter.RequireText(base.compiled, t.Query)}
+		return &rowFilter{compiled: filter.RequireText(base.compiled, t.Query), memory: base.memory}
 	}
 }
 

@@ -64,7 +64,7 @@ type textSearch struct {
 // findTextHits returns the best query.TopK matches of query.text that pass the filter and the grouping of query. The distance of
 // each is its negated score. views are those of coverage, and the caller holds them and core. The error is a gRPC status.
 func findTextHits(ctx context.Context, core *scheduler.Core, query *searchQuery, coverage *querypb.Coverage, views []*replica.View) ([]replica.Hit, searchCost, error) {
-	lookup := lookUpTerms(query.terms, query.filter.getSelector(), coverage, views)
+	lookup := lookUpTerms(query.terms, query.filter, coverage, views)
 	defer lookup.release()
 	hits, cost, err := rankText(ctx, core, query, lookup, query.grouping == nil)
 	if errors.Is(err, errKeyOrderTooCostly) {

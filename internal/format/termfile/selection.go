@@ -7,6 +7,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 )
 
 const (
@@ -93,6 +94,15 @@ func (f *File) visitRanges(bounds []string, c *Cursor, visit func(c *Cursor, end
 
 // GetCount returns the number of rows. A row counts once for each selected term, up to the file's row count in total.
 func (s *Selection) GetCount() int { return s.count }
+
+// GetMaxByteCount returns the memory of s. With isListed, that includes the rows that AppendRows may collect. It must precede AppendRows.
+func (s *Selection) GetMaxByteCount(isListed bool) int {
+	rowCount := cap(s.rows)
+	if isListed && s.isWide && s.count*ordinalsPerPosting <= int(s.file.footer.RowCount) {
+		rowCount += s.count
+	}
+	return int(unsafe.Sizeof(*s)) + 4*(rowCount+cap(s.valueBounds)) + int(unsafe.Sizeof(postingList{}))*cap(s.lists)
+}
 
 // IsWide reports whether the selection has so many terms that listing a row costs several times as much as in a posting list.
 func (s *Selection) IsWide() bool { return s.isWide }

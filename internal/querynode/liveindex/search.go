@@ -194,6 +194,9 @@ func (s *Search) recordResult(result postings.Result, err error) (_ postings.Res
 	return result, err == nil, err
 }
 
+// GetByteCount returns the size of the buffers that grow with the scanned rows and the hits.
+func (s *Search) GetByteCount() int64 { return int64(s.searcher.GetByteCount()) }
+
 // GetWork sums all calls of FindHits and DeepenHits, including those without an answer.
 func (s *Search) GetWork() Work { return s.work }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
@@ -102,6 +103,21 @@ func (m *columnMatches) selectRows(lookups []*termquery.Selector, scratch *scrat
 		m.maxCount, m.listingCost = m.maxCount+int64(matchCount), m.listingCost+float64(matchCount*rowListingCost)
 		m.estimate, m.rowCount = m.estimate+float64(matchCount)*readShare, m.rowCount+float64(len(m.memtables[index].rowIDs))*readShare
 	}
+}
+
+// getMaxByteCount follows selectRows.
+func (m *columnMatches) getMaxByteCount() int64 {
+	byteCount := int(unsafe.Sizeof(*m)) + m.recentCount*int(unsafe.Sizeof(RowID(0)))
+	for _, selections := range m.selections {
+		for index, selection := range selections {
+			// Only the most selective one is listed.
+			byteCount += selection.GetMaxByteCount(index == 0)
+		}
+	}
+	for index := range m.memtables {
+		byteCount += int(unsafe.Sizeof(m.memtables[index])) + 4*len(m.memtables[index].rowBits)
+	}
+	return int64(byteCount)
 }
 
 func (m *columnMatches) getRecentRows(scratch *scratch) []RowID {

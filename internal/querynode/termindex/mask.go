@@ -37,14 +37,28 @@ func (b *rowBitmap) locateRow(row RowID) (word *uint64, shift uint64) {
 
 // NewMask returns the mask that is cheapest for about testCount tests.
 func (m *Matches) NewMask(testCount int) *Mask {
-	if root := m.root.getStatistics(); root.listingCost >= float64(testCount)*root.testCost {
+	if root := m.root.getStatistics(); root.listingCost >= float64(testCount)*root.testCost || !m.chargeBitmap() {
 		return &Mask{matches: m}
 	}
-	return m.BuildMask(func([]RowID) bool { return true })
+	return m.buildChargedMask(func([]RowID) bool { return true })
+}
+
+func (m *Matches) getBitmapWordCount() int {
+	bitCount := min(m.positionCount, uint64(m.EstimateCount()+windowRowCount/16)*foldedBitsPerRow)
+	return 1 << bits.Len64(bitCount/64)
+}
+
+func (m *Matches) chargeBitmap() (isAdmitted bool) {
+	return m.ChargeMask == nil || m.ChargeMask(8*int64(m.getBitmapWordCount()))
 }
 
 // BuildMask is VisitRows for all rows, and returns a mask that it has built from them. That is nil if visit has returned false.
 func (m *Matches) BuildMask(visit func([]RowID) bool) *Mask {
+	m.chargeBitmap() // The caller needs the rows in any case. It holds a core, and learns of a refusal from ChargeMask.
+	return m.buildChargedMask(visit)
+}
+
+func (m *Matches) buildChargedMask(visit func([]RowID) bool) *Mask {
 	mask, isComplete := &Mask{matches: m}, true
 	b := bitmapPool.Get().(*rowBitmap)
 	b.firstBits = resizeZeroed(b.firstBits, m.shardCount)
@@ -52,8 +66,7 @@ func (m *Matches) BuildMask(visit func([]RowID) bool) *Mask {
 	for shardIndex, end := range m.applied {
 		b.firstBits[shardIndex], positionCount = positionCount, positionCount+end
 	}
-	bitCount := min(positionCount, uint64(m.EstimateCount()+windowRowCount/16)*foldedBitsPerRow)
-	b.words = resizeZeroed(b.words, 1<<bits.Len64(bitCount/64))
+	b.words = resizeZeroed(b.words, m.getBitmapWordCount())
 	b.isFolded = positionCount >= 64*uint64(len(b.words))
 	m.VisitRows(func(rows []RowID) bool {
 		for _, row := range rows {

@@ -15,6 +15,9 @@ const windowRowCount = 16 << 10
 
 // Matches is the result of a lookup. It includes superseded rows, so the views decide which are live. It is safe for concurrent use.
 type Matches struct {
+	// ChargeMask is nil, or is called with the bytes of a mask before they are allocated. If it fails, NewMask allocates none.
+	ChargeMask func(byteCount int64) bool
+
 	applied []uint64
 	// positionCount sums applied. shardCount can exceed its length.
 	positionCount uint64
@@ -25,7 +28,8 @@ type Matches struct {
 	columns []*column
 	layouts []*layout
 	// shares has the estimated share of the rows that each lookup of the selector selects, together with the others of its column.
-	shares []lookupShare
+	shares       []lookupShare
+	maxByteCount int64
 
 	mutex sync.Mutex
 	masks []*Mask
@@ -96,6 +100,7 @@ func (m *Matches) bindLookups(c *Collection, lookups []*termquery.Selector, scra
 	if matches.selectRows(lookups, scratch); len(matches.uncovered) > 0 {
 		target.builds.request()
 	}
+	m.maxByteCount += matches.getMaxByteCount()
 	m.shares = append(m.shares, lookupShare{lookups[0], matches.getShare()})
 	return matches
 }
@@ -169,6 +174,9 @@ func (m *Matches) EstimateShare(lookup *termquery.Selector) float64 {
 	}
 	return 1
 }
+
+// GetMaxByteCount returns about the most memory that m can hold, without its masks. Reads of the matches allocate most of that.
+func (m *Matches) GetMaxByteCount() int64 { return m.maxByteCount }
 
 // GetMaxCount returns an upper bound on the rows of AppendRows.
 func (m *Matches) GetMaxCount() int64 { return m.root.getStatistics().maxCount }

@@ -1,0 +1,138 @@
+package querynode
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
+)
+
+func newTestCharge(budget *readBudget) *memoryCharge {
+	return &memoryCharge{memory: &readMemory{budget: budget, cancel: func(error) {}}}
+}
+
+// fillReadBudget stands for an oversized read, and for other reads that hold byteCount bytes.
+func fillReadBudget(budget *readBudget, byteCount int64) (release func()) {
+	oversized := newTestCharge(budget)
+	oversized.growTo(budget.limit)
+	addSharedBytes := func(change int64) {
+		budget.mutex.Lock()
+		defer budget.mutex.Unlock()
+		budget.sharedBytes += change
+	}
+	addSharedBytes(byteCount)
+	return func() {
+		addSharedBytes(-byteCount)
+		oversized.release()
+	}
+}
+
+func requireEmptyBudget(t *testing.T, budget *readBudget) {
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	require.Zero(t, budget.sharedBytes)
+	require.Nil(t, budget.oversized)
+}
+
+func TestLargeReadsLeaveMemoryToSmallOnes(t *testing.T) {
+	budget := &readBudget{limit: 64 << 20}
+	var charges []*memoryCharge
+	countAdmitted := func(size int64) (count int) {
+		for charge := newTestCharge(budget); charge.growTo(size); charge = newTestCharge(budget) {
+			charges, count = append(charges, charge), count+1
+		}
+		return count
+	}
+	require.Equal(t, 1, countAdmitted(1<<30), "one read of any size is admitted")
+	require.Equal(t, 8, countAdmitted(4<<20))
+	require.Greater(t, countAdmitted(16<<10), 2000)
+	require.LessOrEqual(t, budget.sharedBytes, budget.limit)
+	for _, charge := range charges {
+		charge.release()
+	}
+	requireEmptyBudget(t, budget)
+}
+
+func TestResultOfARefusedReadIsDiscarded(t *testing.T) {
+	budget := &readBudget{limit: 1 << 20}
+	defer fillReadBudget(budget, budget.limit)()
+	response, err := runWithinBudget(t.Context(), budget, 0, func(ctx context.Context, _ int) (*int, error) {
+		require.False(t, getReadMemory(ctx).charge(1))
+		require.Error(t, ctx.Err())
+		return new(0), nil
+	})
+	require.Nil(t, response)
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+}
+
+func TestLookupsOfEveryKindOfReadAreChargedToTheBudget(t *testing.T) {
+	m := startFilterModel(t)
+	m.writeRows(20_000, 0, func(index int) int { return index })
+	var ranges []string
+	for index := range 30 {
+		ranges = append(ranges, fmt.Sprintf("(attributes.price >= %d && attributes.price < %d && attributes.owner >= 0)", 300*index, 300*index+200))
+	}
+	expression := strings.Join(ranges, " || ")
+	m.checkCount(expression, m.listMatches(expression))
+	budget := &m.node.memory.reads
+	var filterSize int64
+	_, err := runWithinBudget(t.Context(), budget, expression, func(ctx context.Context, expression string) (*rowFilter, error) {
+		filter, err := compileRowFilter(ctx, expression)
+		require.NoError(t, err)
+		filterSize = filter.memory.filters.size
+		return filter, m.node.getAssignment()[m.schema.Id].indexes.terms.WaitForBuild(ctx, filter.getSelector())
+	})
+	require.NoError(t, err)
+
+	selection := m.selectHeads(testTimeout)
+	runReads := func() []codes.Code {
+		_, countErr := m.node.Count(t.Context(), &querypb.CountRequest{Selection: selection, Filter: expression})
+		_, scanErr := m.node.Scan(t.Context(), &querypb.ScanRequest{Selection: selection, Filter: expression, Limit: 1})
+		_, searchErr := m.node.Search(t.Context(), &querypb.SearchRequest{Selection: selection, Filter: expression, TopK: 1, Vector: makeVector(0)})
+		return []codes.Code{status.Code(countErr), status.Code(scanErr), status.Code(searchErr)}
+	}
+	// The compiled filter fits, and its lookup does not.
+	release := fillReadBudget(budget, budget.limit-(freeMultiple+1)*filterSize)
+	require.Equal(t, []codes.Code{codes.ResourceExhausted, codes.ResourceExhausted, codes.ResourceExhausted}, runReads())
+	m.checkCount("attributes.price == 5", m.listMatches("attributes.price == 5"))
+	release()
+	require.Equal(t, []codes.Code{codes.OK, codes.OK, codes.OK}, runReads())
+	requireEmptyBudget(t, budget)
+}
+
+func TestRunningSearchesStayWithinTheMemoryLimit(t *testing.T) {
+	m := startFilterModel(t)
+	m.createTrainedIndex()
+	m.writeRows(60_000, 0, func(index int) int { return index })
+	m.checkCount("true", m.listMatches("true"))
+	m.waitForLists(true)
+	// One core has the shortest time slices.
+	cores := scheduler.New(1)
+	defer cores.Close()
+	node := &queryNode{dependencies: m.node.dependencies, cores: cores}
+	indexes, budget := m.node.getAssignment()[m.schema.Id].indexes, &m.node.memory.reads
+	runSearch := func() error {
+		query := &searchQuery{method: methodLists, output: parseOutputOptions(t.Context(), &querypb.SearchRequest{})}
+		query.Vector, query.TopK = makeVector(0), limits.MaxTopK
+		_, err := runWithinBudget(t.Context(), budget, query, func(ctx context.Context, query *searchQuery) (*querypb.SearchResponse, error) {
+			outcome := node.searchLists(ctx, listSearch{indexes: indexes, shards: []*servedShard{m.getShard(0), m.getShard(1)}, query: query})
+			return outcome.response, outcome.err
+		})
+		return err
+	}
+	require.NoError(t, runSearch())
+	// The buffers of such a search exceed what is left, so it may not keep them while others run.
+	release := fillReadBudget(budget, budget.limit-(freeMultiple+1)*64<<10)
+	require.Equal(t, errReadMemoryExhausted, runSearch())
+	release()
+	require.NoError(t, runSearch())
+	requireEmptyBudget(t, budget)
+}
