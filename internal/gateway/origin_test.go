@@ -2,12 +2,16 @@ package gateway
 
 import (
 	"cmp"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
@@ -60,6 +64,36 @@ func TestOpenAPIListsEveryCall(t *testing.T) {
 	for _, method := range veclogv1.Veclog_ServiceDesc.Methods {
 		require.Equal(t, !slices.Contains(objectTransferMethods, method.MethodName), slices.Contains(operationIDs, any(method.MethodName)), method.MethodName)
 	}
+}
+
+func TestOpenAPIAllowsEveryNullOfAResponse(t *testing.T) {
+	var document struct {
+		Components struct {
+			Schemas map[string]struct{ Properties map[string]map[string]any }
+		}
+	}
+	require.NoError(t, json.Unmarshal([]byte(veclogv1.OpenAPI), &document))
+	nullCount := 0
+	for name, schema := range document.Components.Schemas {
+		descriptor := veclogv1.File_api_veclogv1_veclog_proto.Messages().ByName(protoreflect.Name(name))
+		if descriptor == nil {
+			continue
+		}
+		// These options are those of every response.
+		encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(dynamicpb.NewMessage(descriptor))
+		require.NoError(t, err)
+		var members map[string]any
+		require.NoError(t, json.Unmarshal(encoded, &members))
+		for fieldName, field := range schema.Properties {
+			if value, isPresent := members[fieldName]; isPresent && value == nil {
+				nullCount++
+				require.Equal(t, true, field["nullable"], "%s.%s", name, fieldName)
+				require.NotContains(t, field, "$ref", "%s.%s", name, fieldName)
+			}
+		}
+	}
+	require.Positive(t, nullCount)
+	require.NotContains(t, document.Components.Schemas["SearchRequest"].Properties, "collection")
 }
 
 func TestOpenAPIDescribesOnlyWhatHTTPAccepts(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 )
 
@@ -45,8 +46,13 @@ func convertFile(inputPath, outputPath string) error {
 	}
 	// Only google.protobuf.Value refers to NullValue, and it is written as any JSON value.
 	delete(swagger.Definitions, "NullValue")
-	for _, schema := range swagger.Definitions {
+	// The gateway takes the collection of each search in a batch from the URL path.
+	delete(swagger.Definitions["SearchRequest"]["properties"].(object), "collection")
+	for name, schema := range swagger.Definitions {
 		convertMessage(schema)
+		if message := veclogv1.File_api_veclogv1_veclog_proto.Messages().ByName(protoreflect.Name(name)); message != nil {
+			markNullableFields(schema, message)
+		}
 	}
 	output, err := json.MarshalIndent(object{
 		"openapi": "3.0.3", "info": swagger.Info, "paths": swagger.Paths,
@@ -101,6 +107,24 @@ func convertMessage(schema object) {
 			delete(fields, name)
 		} else if field["type"] == "object" && field["additionalProperties"] == nil {
 			field["additionalProperties"] = true
+		}
+	}
+}
+
+// markNullableFields marks each field of message that is itself a message, because a response has null for it if it is unset.
+func markNullableFields(schema object, message protoreflect.MessageDescriptor) {
+	fields, _ := schema["properties"].(object)
+	for name, value := range fields {
+		descriptor := message.Fields().ByName(protoreflect.Name(name))
+		if descriptor.Message() == nil || descriptor.Cardinality() == protoreflect.Repeated {
+			continue
+		}
+		field := value.(object)
+		field["nullable"] = true
+		// OpenAPI 3.0 ignores every sibling of a reference.
+		if reference, isReference := field["$ref"]; isReference {
+			field["allOf"] = []object{{"$ref": reference}}
+			delete(field, "$ref")
 		}
 	}
 }
