@@ -4322,6 +4322,7 @@ func (x *Row) GetVersion() uint64 {
 }
 
 // Producer identifies one write of a long-lived client for retry deduplication. Its request needs a write_ticket.
+// Beside a request_id, which then deduplicates the write, it only lets the client fence the attempts of this call and of earlier ones.
 type Producer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 random bytes, constant for the client's lifetime.
@@ -4451,10 +4452,12 @@ func (x *GetWriteTicketRequest) GetCollection() string {
 }
 
 type GetWriteTicketResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WriteTicket   *WriteTicket           `protobuf:"bytes,1,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WriteTicket *WriteTicket           `protobuf:"bytes,1,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
+	// Every gateway accepts a write that has both a request_id and a producer. It is true from feature version 6.
+	AcceptsProducerWithRequestId bool `protobuf:"varint,2,opt,name=accepts_producer_with_request_id,json=acceptsProducerWithRequestId,proto3" json:"accepts_producer_with_request_id,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *GetWriteTicketResponse) Reset() {
@@ -4492,6 +4495,13 @@ func (x *GetWriteTicketResponse) GetWriteTicket() *WriteTicket {
 		return x.WriteTicket
 	}
 	return nil
+}
+
+func (x *GetWriteTicketResponse) GetAcceptsProducerWithRequestId() bool {
+	if x != nil {
+		return x.AcceptsProducerWithRequestId
+	}
+	return false
 }
 
 // WriteTicket lets any gateway bound the age of a write without the caller's wall clock.
@@ -4671,7 +4681,7 @@ type InsertRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	Rows       []*Row                 `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
-	// Makes a resend of the same request safe for 5 minutes. Exclusive with producer.
+	// Makes a resend of the same request safe for 5 minutes.
 	RequestId string    `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Producer  *Producer `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	// All vectors, row-major and little-endian. Exclusive with the vectors of the rows.
@@ -4879,7 +4889,7 @@ type UpdateRequest struct {
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	// Rows with the same key apply in order.
 	Rows []*RowUpdate `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
-	// Makes a resend of the same request safe for 5 minutes. Exclusive with producer.
+	// Makes a resend of the same request safe for 5 minutes.
 	RequestId string    `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Producer  *Producer `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection has this ID.
@@ -4977,7 +4987,7 @@ type DeleteRequest struct {
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	// Exactly one of keys and filter is required.
 	Keys []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	// Makes a resend of the same request safe for 5 minutes. Exclusive with producer.
+	// Makes a resend of the same request safe for 5 minutes.
 	RequestId string    `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Producer  *Producer `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection has this ID. Without it, a repeated or
@@ -9575,9 +9585,10 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x15GetWriteTicketRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
-	"collection\"S\n" +
+	"collection\"\x9b\x01\n" +
 	"\x16GetWriteTicketResponse\x129\n" +
-	"\fwrite_ticket\x18\x01 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\"^\n" +
+	"\fwrite_ticket\x18\x01 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\x12F\n" +
+	" accepts_producer_with_request_id\x18\x02 \x01(\bR\x1cacceptsProducerWithRequestId\"^\n" +
 	"\vWriteTicket\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x17\n" +
 	"\aheld_ms\x18\x02 \x01(\rR\x06heldMs\x12 \n" +

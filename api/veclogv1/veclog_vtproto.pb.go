@@ -1558,6 +1558,7 @@ func (m *GetWriteTicketResponse) CloneVT() *GetWriteTicketResponse {
 	}
 	r := new(GetWriteTicketResponse)
 	r.WriteTicket = m.WriteTicket.CloneVT()
+	r.AcceptsProducerWithRequestId = m.AcceptsProducerWithRequestId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5132,6 +5133,9 @@ func (this *GetWriteTicketResponse) EqualVT(that *GetWriteTicketResponse) bool {
 		return false
 	}
 	if !this.WriteTicket.EqualVT(that.WriteTicket) {
+		return false
+	}
+	if this.AcceptsProducerWithRequestId != that.AcceptsProducerWithRequestId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -11576,6 +11580,16 @@ func (m *GetWriteTicketResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsProducerWithRequestId {
+		i--
+		if m.AcceptsProducerWithRequestId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.WriteTicket != nil {
 		size, err := m.WriteTicket.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -17379,6 +17393,9 @@ func (m *GetWriteTicketResponse) SizeVT() (n int) {
 	if m.WriteTicket != nil {
 		l = m.WriteTicket.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptsProducerWithRequestId {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29120,6 +29137,26 @@ func (m *GetWriteTicketResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsProducerWithRequestId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsProducerWithRequestId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -51149,6 +51186,26 @@ func (m *GetWriteTicketResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsProducerWithRequestId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsProducerWithRequestId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

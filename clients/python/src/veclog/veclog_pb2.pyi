@@ -737,10 +737,12 @@ class GetWriteTicketRequest(_message.Message):
     def __init__(self, collection: _Optional[str] = ...) -> None: ...
 
 class GetWriteTicketResponse(_message.Message):
-    __slots__ = ("write_ticket",)
+    __slots__ = ("write_ticket", "accepts_producer_with_request_id")
     WRITE_TICKET_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_PRODUCER_WITH_REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     write_ticket: WriteTicket
-    def __init__(self, write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ...) -> None: ...
+    accepts_producer_with_request_id: bool
+    def __init__(self, write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ..., accepts_producer_with_request_id: bool = ...) -> None: ...
 
 class WriteTicket(_message.Message):
     __slots__ = ("value", "held_ms", "retry_age_ms")
