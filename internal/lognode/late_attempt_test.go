@@ -41,6 +41,20 @@ func TestFencesCoverShardsThatDoNotKnowTheProducer(t *testing.T) {
 	require.Equal(t, logpb.Code_CODE_PAYLOAD_MISMATCH, c.tryAppend(collection, probe).Err.Code)
 }
 
+func TestLaterWriteOfAProducerFencesAParentInItsOwnShard(t *testing.T) {
+	c := startTestCluster(t, 1, disableRetention)
+	collection := c.createCollection(2, 1)
+	later, abandoned := newWrite(1, "a"), newWrite(1, "a")
+	later.Producer, later.Sequence, later.LowestPendingSequence = record.ProducerID{1}, 2, 2
+	c.appendWrite(collection, later)
+	abandoned.Parent = &record.WriteID{Producer: later.Producer, Sequence: 1}
+	failure := c.tryAppend(collection, abandoned).Err
+	require.NotNil(t, failure)
+	require.Equal(t, logpb.Code_CODE_EXPIRED, failure.Code)
+	abandoned.Parent.Sequence = 3
+	require.EqualValues(t, 2, c.appendWrite(collection, abandoned))
+}
+
 func TestAppendRequestThatWasDelayedInTransitIsNotAppended(t *testing.T) {
 	c := startTestCluster(t, 1, disableRetention)
 	collection := c.createCollection(1, 1)

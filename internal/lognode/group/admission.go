@@ -126,10 +126,14 @@ func (a *admissionControl) checkRecord(g *Group, s *shardLog, r record.Record) a
 
 // checkSize returns the decision for a record of size bytes.
 func (a *admissionControl) checkSize(g *Group, s *shardLog, size int64) (decision admissionDecision) {
+	var queuedBytes int64
+	if g.leader != nil {
+		queuedBytes = g.leader.queuedBytes
+	}
 	state := admission.State{
 		Backlog: admission.Usage{Shard: s.backlogBytes, Collection: g.collection.usage.BacklogBytes.Load(), Node: a.usage.BacklogBytes.Load()},
 		// The shards of a group share one queue, so each is charged for all of it.
-		Queued:        admission.Usage{Shard: g.leader.queuedBytes, Collection: g.collection.usage.QueuedBytes.Load(), Node: a.usage.QueuedBytes.Load()},
+		Queued:        admission.Usage{Shard: queuedBytes, Collection: g.collection.usage.QueuedBytes.Load(), Node: a.usage.QueuedBytes.Load()},
 		FreeDiskBytes: a.getFreeDiskBytes(size),
 		StoredEntries: admission.Usage{Shard: g.state.storedEntryCount, Collection: g.collection.storedEntryCount.Load(), Node: a.usage.StoredEntryCount.Load()},
 		QueryLag:      s.queryLag.GetLag(g.worker.now),

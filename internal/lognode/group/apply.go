@@ -78,6 +78,7 @@ func (g *Group) restoreState(state *peerpb.GroupState, index uint64) error {
 
 // runMaintenance follows the checkpoints, expires retry entries and truncates the log.
 func (g *Group) runMaintenance() {
+	g.postponeRequestExpiry()
 	g.state.followCheckpoints()
 	if g.isServing() {
 		g.leader.expireTrackers()

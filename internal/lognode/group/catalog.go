@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -67,6 +68,8 @@ type Collection struct {
 	writesBranches atomic.Bool
 	// keyIndexRefusal is the last insert refusal that a query node has reported, or nil.
 	keyIndexRefusal atomic.Pointer[reportedRefusal]
+	// outageTime is when a replica of this node last found that it refuses inserts or has no leader, or nil.
+	outageTime atomic.Pointer[time.Time]
 }
 
 // GetSchema returns the collection's immutable settings.

@@ -65,6 +65,7 @@ type Group struct {
 	activity  activityState
 	isolation isolationState
 	erasure   erasureDeadline
+	expiry    requestExpiry
 	// waitingSubscriptions have consumed an entry that the replica has not applied yet.
 	waitingSubscriptions []*Subscription
 	// pendingWriteCount is the number of storage appends whose responses are outstanding.

@@ -226,7 +226,8 @@ func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount i
 	case outcome == retrytable.Absent && (header.Sequence != 0 || parent != nil):
 		// A sequence fence below the recorded one is committed too. One of a closed producer is a Mismatch.
 		isFenced := header.Kind == record.RowWrite && header.Sequence != 0 && g.isWriteFenced(record.WriteID{Producer: header.Producer, Sequence: header.Sequence})
-		if isFenced || parent != nil && g.isWriteFenced(*parent) {
+		// Like any sequence, a parent is also fenced by a later write of its producer in this shard.
+		if isFenced || parent != nil && (g.isWriteFenced(*parent) || parent.Sequence < s.retries.GetLowestPendingSequence(parent.Producer)) {
 			outcome = retrytable.Expired
 		}
 	case header.Kind == record.OptionalProducerClose && !g.state.hasProducer(header.Producer):

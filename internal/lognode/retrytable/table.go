@@ -119,6 +119,14 @@ func (t *Table) Expire(now time.Duration) {
 	t.sweepSkips(now)
 }
 
+// PostponeRequestExpiry makes the entries without a sequence younger by duration, but none younger than now.
+func (t *Table) PostponeRequestExpiry(duration, now time.Duration) {
+	for index := range t.requests.generations {
+		g := &t.requests.generations[index]
+		g.start = max(g.start, min(g.start+duration, now))
+	}
+}
+
 // HasProducer reports whether the table holds state of a producer with sequence numbers.
 func (t *Table) HasProducer(id record.ProducerID) bool { return t.producers.contains(id) }
 
