@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,6 +57,10 @@ func TestLateDeleteByFilterOfAPlainCallerChangesNothing(t *testing.T) {
 		api.requireRejection("/test/delete", fmt.Sprintf(`{"filter": "true", "producer": {"id": %q, "sequence": 1}, %s}`, producerID, ticketFields), http.StatusBadRequest, "record the call")
 		require.Empty(t, listChangedKeys(t, cluster, "a"), "after %s", fence[0])
 	}
+
+	oldResend := `{"filter": "true", "request_id": "old", ` + strings.Replace(ticketFields, `"retry_age_ms":0`, `"retry_age_ms":240000`, 1) + "}"
+	api.requireRejection("/test/delete", oldResend, http.StatusBadRequest, "first attempt is older")
+	require.Empty(t, listChangedKeys(t, cluster, "a"), "after a resend that is older than the retry window")
 
 	const withoutTicket = `{"filter": "true", "request_id": "a"}`
 	require.Equal(t, "1", api.post("/test/delete", withoutTicket, http.StatusOK).fields["deleted_count"])

@@ -167,20 +167,32 @@ func TestLateAttemptsOfSuccessfulWritesChangeNothing(t *testing.T) {
 	assert.Empty(t, listChangedKeys(t, cluster, append(keys, "briefly stalled")...), "within the retry window")
 
 	resumeDelete := stallFilterDelete(t, cluster, holder, collection.ID, "stalled")
-	resumeGateway := pauseGatewayWithUnreadWrite(t, cluster, "unread")
+	resumeGateway := pauseGatewayWithUnreadWrites(t, cluster, "unread", "without a ticket")
 	harness.WaitUntil(t, "the log has forgotten every write", func() bool { return cluster.SumMetric("log", "veclog_log_retry_entries") == 0 })
 	resumeGateway()
 	resumeDelete()
 	releaseAttempts()
-	assert.Empty(t, listChangedKeys(t, cluster, append(keys, "stalled", "unread")...), "after the retry window")
+	assert.Empty(t, listChangedKeys(t, cluster, append(keys, "stalled", "unread", "without a ticket")...), "after the retry window")
 }
 
-// pauseGatewayWithUnreadWrite leaves a delete of key in a socket of the paused gateway-0, completes it on
-// gateway-1 and inserts the key again. It returns the function that lets gateway-0 answer.
-func pauseGatewayWithUnreadWrite(t *testing.T, cluster *harness.Cluster, key string) (resume func()) {
-	addresses := cluster.GetHTTPAddresses()
-	members := fmt.Sprintf(`"keys": [%q], "request_id": "1", %s`, key, fetchTicketFields(t, addresses[1]))
+// pauseGatewayWithUnreadWrites pauses gateway-0 with a delete that has a ticket and one that has none. It returns the function that
+// lets gateway-0 answer.
+func pauseGatewayWithUnreadWrites(t *testing.T, cluster *harness.Cluster, keyWithTicket, keyWithoutTicket string) (resume func()) {
+	ticketFields := fetchTicketFields(t, cluster.GetHTTPAddresses()[1])
 	cluster.PauseNodes("gateway-0")
+	readStatusWithTicket := leaveUnreadDelete(t, cluster, keyWithTicket, ticketFields)
+	readStatusWithoutTicket := leaveUnreadDelete(t, cluster, keyWithoutTicket)
+	return func() {
+		cluster.ResumeNodes("gateway-0")
+		assert.NotEqual(t, http.StatusOK, readStatusWithTicket())
+		assert.Equal(t, http.StatusServiceUnavailable, readStatusWithoutTicket())
+	}
+}
+
+// leaveUnreadDelete leaves a delete of key in a socket of the paused gateway-0, completes it on gateway-1 and inserts the key again.
+func leaveUnreadDelete(t *testing.T, cluster *harness.Cluster, key string, otherMembers ...string) (readStatus func() int) {
+	addresses := cluster.GetHTTPAddresses()
+	members := strings.Join(append(otherMembers, fmt.Sprintf(`"keys": [%q], "request_id": %[1]q`, key)), ", ")
 	connection, err := net.Dial("tcp", addresses[0])
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
@@ -190,12 +202,11 @@ func pauseGatewayWithUnreadWrite(t *testing.T, cluster *harness.Cluster, key str
 	httpStatus, fields := postWrite(t, addresses[1], "delete", members)
 	require.Equal(t, http.StatusOK, httpStatus, fields)
 	insertNewerRow(t, cluster, key)
-	return func() {
-		cluster.ResumeNodes("gateway-0")
+	return func() int {
 		response, err := http.ReadResponse(bufio.NewReader(connection), request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
-		assert.NotEqual(t, http.StatusOK, response.StatusCode)
+		return response.StatusCode
 	}
 }
 

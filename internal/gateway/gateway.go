@@ -132,6 +132,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if err := registerGateway(ctx, runtime); err != nil {
 		return err
 	}
+	go api.Writer.DetectPauses(ctx)
 	go cluster.RecallMeter.Run(ctx, api.RecallSearcher)
 	go cluster.Collections.RenewAliasLease(ctx)
 	go cluster.Collections.ProcessLease.RunRenewals(ctx)

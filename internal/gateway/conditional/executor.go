@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
@@ -23,6 +24,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 )
+
+// renewalTimeout covers an election in a log group.
+const renewalTimeout = 2 * time.Second
 
 // Executor runs the conditional writes of one gateway.
 type Executor struct {
@@ -98,6 +102,7 @@ func (e *Executor) Run(ctx context.Context, target *backend.Collection, request 
 
 func (x *execution) writeParts(ctx context.Context, parts []*part, heldBytes int) (Outcome, error) {
 	if err := x.computeFirstWrites(ctx, parts, heldBytes); err != nil {
+		x.renewRecordedOutcome(parts, err)
 		return Outcome{}, err
 	}
 	if pending := listPending(parts); len(pending) > 0 {
@@ -134,6 +139,24 @@ func (x *execution) findRecordedOutcome(ctx context.Context, parts []*part) (Out
 		return Outcome{}, x.target.ScopeError
 	}
 	return buildOutcome(parts), nil
+}
+
+// renewRecordedOutcome follows a read that has failed with readErr. The caller resends a write with a request_id until it succeeds,
+// and the shards forget its outcome unless those attempts reach them. The probes run in the background, because the failure
+// may be the end of the caller's deadline.
+func (x *execution) renewRecordedOutcome(parts []*part, readErr error) {
+	if x.header.Sequence != 0 || apierror.Convert(readErr).Code == codes.InvalidArgument {
+		return
+	}
+	for _, p := range parts {
+		p.write = x.buildProbe(p)
+	}
+	schema, log, probes := x.target.Schema, x.reader.Log, x.buildWrites(parts, false)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), renewalTimeout)
+		defer cancel()
+		log.Append(ctx, schema, probes)
+	}()
 }
 
 func splitRows(rows []record.Row, shardCount uint32) []*part {

@@ -32,7 +32,7 @@ type Attempt struct {
 	// ReceiptTime is when the gateway measured transitTime.
 	ReceiptTime clock.Instant
 
-	// At most one of requestID and producer is set.
+	// If both requestID and producer are set, requestID is the identity, and producer is the parent of this call's attempts.
 	requestID string
 	producer  *veclogv1.Producer
 	// ownSequence is set by Tracker.BeginWrite if neither is.
@@ -76,10 +76,10 @@ func (a *Attempt) validateFields() error {
 		return apierror.NewInvalid("expected_id: value is empty, but a write with a write_ticket needs it; send the id that DescribeCollection (GET /v1/collections/NAME) returns")
 	case a.producer == nil:
 		return nil
-	case a.requestID != "":
-		return apierror.NewInvalid("request_id: value is %.64q, expected none because producer is set", a.requestID)
 	case len(a.producer.Id) != len(record.ProducerID{}):
 		return apierror.NewInvalid("producer.id: value has %d bytes, expected %d", len(a.producer.Id), len(record.ProducerID{}))
+	case a.requestID != "" && record.ProducerID(a.producer.Id).IsMirror():
+		return apierror.NewInvalid("request_id: value is %.64q, expected none because producer is a mirror", a.requestID)
 	case a.producer.Sequence == 0:
 		return apierror.NewInvalid("producer.sequence: value is 0, expected at least 1")
 	case a.producer.LowestPendingSequence > a.producer.Sequence:
@@ -94,6 +94,22 @@ func (a *Attempt) validateFields() error {
 
 // IsIdentified reports whether the log can recognize the other attempts of the write.
 func (a *Attempt) IsIdentified() bool { return a.requestID != "" || a.producer != nil }
+
+// GetParent returns nil unless the write has both a request_id and a producer. The log then rejects the rows of this attempt once
+// the producer has fenced that sequence. A resend of the request_id is another call with another sequence, and stays valid.
+func (a *Attempt) GetParent() *record.WriteID {
+	if a.requestID == "" {
+		return nil
+	}
+	return a.getProducerWriteID()
+}
+
+func (a *Attempt) getProducerWriteID() *record.WriteID {
+	if a.producer == nil {
+		return nil
+	}
+	return &record.WriteID{Producer: record.ProducerID(a.producer.Id), Sequence: a.producer.Sequence}
+}
 
 // NeedsControlWrites reports whether BindRequestID or FenceAbandonedWrites would wait for the log.
 func (a *Attempt) NeedsControlWrites() bool { return a.requestID != "" || a.needsSequenceFence() }

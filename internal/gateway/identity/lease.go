@@ -68,14 +68,15 @@ func (t *Tracker) NewLease(target *backend.Collection, attempt *Attempt, filter 
 		return nil, apierror.NewInvalid("request_id: value is empty, but a delete by filter needs it or a producer, so that a resend deletes no newer rows; " +
 			"send a unique request_id with each call, and repeat it in that call's resends")
 	}
-	name := fmt.Sprintf("%s%q %x %d %s", filterDeletePrefix, attempt.requestID, attempt.producer.GetId(), attempt.producer.GetSequence(), filter)
-	// The caller had seen no success when it sent this attempt, so only the transit time counts towards the first age.
-	l := &Lease{
-		tracker: t, target: target, attempt: attempt, filter: filter, producerID: deriveProducerID(name),
-		ageAtRenewal: attempt.transitTime, renewalTime: attempt.ReceiptTime,
+	caller := attempt.producer
+	if attempt.requestID != "" {
+		// The resends of a request_id have other producers.
+		caller = nil
 	}
-	if attempt.producer != nil {
-		l.Parent = &record.WriteID{Producer: record.ProducerID(attempt.producer.Id), Sequence: attempt.producer.Sequence}
+	name := fmt.Sprintf("%s%q %x %d %s", filterDeletePrefix, attempt.requestID, caller.GetId(), caller.GetSequence(), filter)
+	l := &Lease{
+		Parent: attempt.getProducerWriteID(), tracker: t, target: target, attempt: attempt, filter: filter, producerID: deriveProducerID(name),
+		ageAtRenewal: attempt.retryAge + attempt.transitTime, renewalTime: attempt.ReceiptTime,
 	}
 	l.lastSequence.Store(firstBatchSequence + rand.Uint64()>>1)
 	return l, nil
@@ -83,7 +84,8 @@ func (t *Tracker) NewLease(target *backend.Collection, attempt *Attempt, filter 
 
 // Acquire binds the request_id to the filter, and then calls Renew.
 func (l *Lease) Acquire(ctx context.Context) error {
-	header := record.WriteHeader{PayloadHash: xxhash.Sum64String(filterDeletePrefix + l.filter), RetryAgeMillis: encodeAge(l.attempt.transitTime)}
+	header := record.WriteHeader{PayloadHash: xxhash.Sum64String(filterDeletePrefix + l.filter)}
+	header.RetryAgeMillis = encodeAge(l.attempt.retryAge + l.attempt.transitTime)
 	if err := l.tracker.BindRequestID(ctx, l.target, l.attempt, header, false); err != nil {
 		return err
 	}

@@ -33,6 +33,26 @@ func (a *Attempt) needsSequenceFence() bool {
 	return a.producer.GetLowestPendingSequence() > 1 && !a.producer.HasNoAbandonedWrites
 }
 
+// FenceShards precedes writes, the rows of attempt. The header of a write with a request_id has no lowest pending sequence, so
+// FenceShards commits that of its producer, if it has one, in the same shards. No abandoned write can then follow the rows.
+func (t *Tracker) FenceShards(ctx context.Context, target *backend.Collection, attempt *Attempt, writes []logclient.Write) error {
+	if attempt.requestID == "" || attempt.producer.GetLowestPendingSequence() <= 1 || target.ScopeError != nil {
+		return nil
+	}
+	header := record.NewSequenceFence(record.ProducerID(attempt.producer.Id), attempt.producer.LowestPendingSequence)
+	fences := make([]logclient.Write, len(writes))
+	for index := range writes {
+		fences[index] = logclient.Write{Shard: writes[index].Shard, Write: record.Write{WriteHeader: header}, AgeTime: clock.Now()}
+	}
+	for index, result := range t.cluster.Log.Append(ctx, target.Schema, fences) {
+		// A mismatch means that the producer is closed, which rejects every sequence.
+		if result.Err != nil && result.Err.Code != logpb.Code_CODE_PAYLOAD_MISMATCH {
+			return convertControlError(target, attempt, "lowest_pending_sequence", fences[index].Shard, result.Err)
+		}
+	}
+	return nil
+}
+
 // FenceAbandonedWrites returns nil once every log group rejects the abandoned writes below the lowest pending sequence of
 // attempt, whose rows are durable at position. Concurrent attempts with the same lowest pending sequence share one fence.
 func (t *Tracker) FenceAbandonedWrites(ctx context.Context, target *backend.Collection, attempt *Attempt, position string) error {

@@ -32,6 +32,7 @@ type Tracker struct {
 	// ownProducer numbers the requests without an identity, so that the gateway's own resends to the log apply once.
 	ownProducer    *producer.Producer
 	sequenceFences singleflight.Group
+	pauseDetector
 }
 
 // NewTracker returns the Tracker of a gateway.
@@ -43,10 +44,10 @@ func NewTracker(cluster *backend.Cluster) *Tracker {
 func (t *Tracker) BeginWrite(target *backend.Collection, attempt *Attempt, payloadHash uint64) record.WriteHeader {
 	header := record.WriteHeader{PayloadHash: payloadHash, RetryAgeMillis: encodeAge(attempt.retryAge + attempt.transitTime)}
 	switch caller := attempt.producer; {
-	case caller != nil:
-		header.Producer, header.Sequence, header.LowestPendingSequence = record.ProducerID(caller.Id), caller.Sequence, caller.LowestPendingSequence
 	case attempt.requestID != "":
 		header.Producer = deriveProducerID(attempt.requestID)
+	case caller != nil:
+		header.Producer, header.Sequence, header.LowestPendingSequence = record.ProducerID(caller.Id), caller.Sequence, caller.LowestPendingSequence
 	default:
 		attempt.ownSequence = t.ownProducer.BeginWrite()
 		header.Producer, header.Sequence, header.LowestPendingSequence = t.ownProducer.ID, attempt.ownSequence, t.ownProducer.GetLowestPendingSequence()

@@ -67,7 +67,7 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 	}
 	prepared, header := w.prepareConditionalWrite(target, request, attempt, parsed)
 	var outcome conditional.Outcome
-	if err = w.identities.BindRequestID(ctx, target, attempt, header, parsed.Operation != conditional.Delete); err == nil {
+	if err = w.sendControlWrites(ctx, prepared); err == nil {
 		outcome, err = w.executor.Run(ctx, target, parsed, header, attempt.ReceiptTime, heldBytes)
 	}
 	return w.finishConditionalWrite(prepared, outcome, err)
@@ -124,6 +124,7 @@ func (w *Writer) prepareConditionalWrite(target *backend.Collection, request Wri
 	prepared := &preparedWrite{target: target, calls: w.getCalls(request), attempt: *attempt, rows: parsed.Rows}
 	header := w.identities.BeginWrite(target, &prepared.attempt, parsed.ExtendHash(hashRows(parsed.Rows)))
 	prepared.setWrites(header, attempt.ReceiptTime)
+	parsed.Parent = attempt.GetParent()
 	return prepared, header
 }
 

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -18,7 +19,9 @@ func (w *Writer) getWriteTicket(ctx context.Context, request *veclogv1.GetWriteT
 			return nil, err
 		}
 	}
-	return &veclogv1.GetWriteTicketResponse{WriteTicket: w.identities.IssueTicket()}, nil
+	return &veclogv1.GetWriteTicketResponse{
+		WriteTicket: w.identities.IssueTicket(), AcceptsProducerWithRequestId: w.Catalog.GetState().FeatureVersion >= feature.Version6,
+	}, nil
 }
 
 func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProducerRequest) (*veclogv1.CloseProducerResponse, error) {

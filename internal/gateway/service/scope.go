@@ -78,7 +78,7 @@ func denyUnrecordedWrite(target *backend.Collection, request WriteRequest, err e
 	failure := apierror.Convert(err)
 	if failure.Code == codes.FailedPrecondition {
 		failure.Code, failure.Message = codes.PermissionDenied, target.ScopeError.Error()
-		if request.GetProducer() != nil {
+		if request.GetProducer() != nil && request.GetRequestId() == "" {
 			// A client library then resolves the alias again, unless it has written a row.
 			failure.Code = codes.NotFound
 		}

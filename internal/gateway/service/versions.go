@@ -52,7 +52,7 @@ func requiresVersions(result logclient.AppendResult) bool {
 // repeatWithVersions replaces each of results for which requiresVersions is true by that of a conditional write, which keeps the
 // versions of its keys. The gateway's later writes to the collection are conditional from their start.
 func (w *Writer) repeatWithVersions(ctx context.Context, prepared *preparedWrite, results []logclient.AppendResult) {
-	target, request := prepared.target, &conditional.Request{}
+	target, request := prepared.target, &conditional.Request{Parent: prepared.attempt.GetParent()}
 	target.HasVersions.Store(true)
 	if prepared.rows[0].Deleted {
 		request.Operation = conditional.Delete

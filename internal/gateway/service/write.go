@@ -65,7 +65,7 @@ type preparedWrite struct {
 func (p *preparedWrite) setWrites(header record.WriteHeader, ageTime clock.Instant) {
 	p.writes = partitionRows(p.rows, p.target.Schema.ShardCount, header)
 	for index := range p.writes {
-		p.writes[index].AgeTime = ageTime
+		p.writes[index].AgeTime, p.writes[index].Parent = ageTime, p.attempt.GetParent()
 	}
 }
 
@@ -77,9 +77,24 @@ func (w *Writer) deleteRows(ctx context.Context, request *veclogv1.DeleteRequest
 	return w.WriteRows(ctx, request)
 }
 
+// DetectPauses runs until ctx ends.
+func (w *Writer) DetectPauses(ctx context.Context) { w.identities.DetectPauses(ctx) }
+
+// receiveAttempt measures the age of request, and refuses it if that age is unknown and may be high.
+func (w *Writer) receiveAttempt(request WriteRequest) (identity.Attempt, error) {
+	attempt, err := w.identities.ParseAttempt(request)
+	if err != nil {
+		return attempt, err
+	}
+	if err := w.identities.CheckNoRecentPause(&attempt); err != nil {
+		return attempt, apierror.RefuseAllRows(err, countWrittenRows(request))
+	}
+	return attempt, nil
+}
+
 // WriteRows serves a write, and blocks until it has a result.
 func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1.WriteResponse, error) {
-	attempt, err := w.identities.ParseAttempt(request)
+	attempt, err := w.receiveAttempt(request)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +143,7 @@ func (w *Writer) writeUnconditionally(ctx context.Context, target *backend.Colle
 	if err != nil {
 		return nil, err
 	}
-	if err := w.identities.BindRequestID(ctx, target, attempt, prepared.writes[0].WriteHeader, !prepared.rows[0].Deleted); err != nil {
+	if err := w.sendControlWrites(ctx, &prepared); err != nil {
 		w.releaseWrite(&prepared, false)
 		return nil, apierror.RefuseAllRows(err, len(prepared.rows))
 	}
@@ -139,10 +154,19 @@ func (w *Writer) writeUnconditionally(ctx context.Context, target *backend.Colle
 	return w.finishWrite(&prepared, results)
 }
 
+// sendControlWrites commits what must precede the rows of a write with a request_id.
+func (w *Writer) sendControlWrites(ctx context.Context, prepared *preparedWrite) error {
+	target, attempt := prepared.target, &prepared.attempt
+	if err := w.identities.BindRequestID(ctx, target, attempt, prepared.writes[0].WriteHeader, !prepared.rows[0].Deleted); err != nil {
+		return err
+	}
+	return w.identities.FenceShards(ctx, target, attempt, prepared.writes)
+}
+
 // StartWrite is WriteRows without blocking. Unless it returns an error, it calls onDone once, at the latest soon after abort.
 // It returns ErrMustBlock, and does nothing, for a request that needs the meta nodes, a control write, or a read of more than versions.
 func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reservation, now time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
-	attempt, err := w.identities.ParseAttempt(request)
+	attempt, err := w.receiveAttempt(request)
 	if err != nil {
 		return nil, err
 	}
