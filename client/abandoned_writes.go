@@ -30,6 +30,10 @@ import (
 //  4. Sequence 2 arrives, and replaces k.
 //
 // So step 3 waits until sequence 1 has ended. Writes of other keys do not wait (journal/client-key-fence.md).
+//
+// The same rule covers the other ways to abandon a write (journal/abandoned-calls.md). A write with a request ID has a sequence too.
+// A delete by filter has its own producer, which a later write closes first. A call whose context has ended counts as abandoned
+// even before it returns, so a later write first waits for it.
 
 const (
 	// fenceRetryInterval is the time for which writes omit the fence after a log group has missed it, and so do not wait for that group.
@@ -55,6 +59,9 @@ type producerTarget struct {
 	highestAbandoned, highestFenced atomic.Uint64
 	// fenceRetryTime is nil unless a log group has missed a fence.
 	fenceRetryTime atomic.Pointer[time.Time]
+	// hasSentHeader is false while the collection cannot know the producer.
+	hasSentHeader atomic.Bool
+	runningCalls  runningCallTable
 
 	mutex sync.Mutex
 	// abandonedByKey holds the highest abandoned sequence of a key, at least until no older write is pending.
@@ -89,12 +96,19 @@ func (t *producerTarget) hasUnfencedWrites() bool {
 	return t.highestAbandoned.Load() > t.highestFenced.Load()
 }
 
-// fillHeader prepares header for an attempt. Unless requiresFence is set, it omits a fence that a log group has just missed.
-func (p *fencedProducer) fillHeader(header *veclogv1.Producer, target *producerTarget, requiresFence bool) {
+// fillHeader prepares header for an attempt. Unless options.requiresFence is set, it omits a fence that a log group has just missed.
+func (p *fencedProducer) fillHeader(header *veclogv1.Producer, target *producerTarget, options *writeOptions) {
+	if !target.hasSentHeader.Load() {
+		target.hasSentHeader.Store(true)
+	}
 	// A write is marked as abandoned before it finishes, so this order misses none below the sequence.
 	header.LowestPendingSequence = p.GetLowestPendingSequence()
-	retryTime := target.fenceRetryTime.Load()
-	header.HasNoAbandonedWrites = !target.hasUnfencedWrites() || !requiresFence && retryTime != nil && time.Now().Before(*retryTime)
+	retryTime, hasUnfencedWrites := target.fenceRetryTime.Load(), target.hasUnfencedWrites()
+	header.HasNoAbandonedWrites = !hasUnfencedWrites || !options.requiresFence && retryTime != nil && time.Now().Before(*retryTime)
+	if options.requestID != "" && !hasUnfencedWrites {
+		// Beside a request ID, this field costs a commit.
+		header.LowestPendingSequence = 0
+	}
 }
 
 // recordAttempt takes the result of an attempt whose header fillHeader has prepared.
@@ -136,7 +150,7 @@ func (p *fencedProducer) recordAbandonedWrite(t *producerTarget, sequence uint64
 }
 
 // waitUntilKeysAreFenceable returns once the write with sequence would fence every earlier abandoned write of its keys.
-func (p *fencedProducer) waitUntilKeysAreFenceable(ctx context.Context, t *producerTarget, sequence uint64, keys keyList) *Error {
+func (p *fencedProducer) waitUntilKeysAreFenceable(ctx context.Context, t *producerTarget, sequence uint64, keys keyList, mayWait bool) *Error {
 	if t.highestAbandoned.Load() < p.GetLowestPendingSequence() {
 		return nil
 	}
@@ -149,20 +163,42 @@ func (p *fencedProducer) waitUntilKeysAreFenceable(ctx context.Context, t *produ
 		}
 	}
 	t.mutex.Unlock()
-	return p.waitUntilFenceable(ctx, highest)
+	return p.waitUntilFenceable(ctx, highest, mayWait)
 }
 
 // waitUntilFenceable returns once the lowest pending sequence exceeds abandoned.
-func (p *fencedProducer) waitUntilFenceable(ctx context.Context, abandoned uint64) *Error {
-	if wait.PollUntil(ctx, pendingPollInterval, func() bool { return p.GetLowestPendingSequence() > abandoned }) == nil {
+func (p *fencedProducer) waitUntilFenceable(ctx context.Context, abandoned uint64, mayWait bool) *Error {
+	isFenceable := func() bool { return p.GetLowestPendingSequence() > abandoned }
+	if isFenceable() {
 		return nil
 	}
-	return preferCancellation(ctx, &Error{Code: codes.Unavailable, Retryable: true, Message: fmt.Sprintf(
+	code := codes.ResourceExhausted
+	if mayWait {
+		if wait.PollUntil(ctx, pendingPollInterval, isFenceable) == nil {
+			return nil
+		}
+		code = codes.Unavailable
+	}
+	return preferCancellation(ctx, &Error{Code: code, Retryable: true, Message: fmt.Sprintf(
 		"the call was not sent, because the client's write %d has an unknown outcome and could replace its rows; that write is fenced once write %d has ended",
 		abandoned, p.GetLowestPendingSequence())})
 }
 
-// fenceAbandonedKeys precedes a write of keys with a request ID, which carries no lowest pending sequence of its own.
+// endAbandonedCalls precedes a write of keys. It ends the abandoned calls that the header of that write does not fence.
+func (c *Client) endAbandonedCalls(ctx context.Context, name, collectionID string, keys keyList, options *writeOptions) *Error {
+	// A late delete cannot undo a delete.
+	if !options.isDelete {
+		if failure := c.closeAbandonedDeletes(ctx, name, collectionID, options); failure != nil {
+			return failure
+		}
+	}
+	if options.requestID != "" && !c.acceptsProducerWithRequestID.Load() {
+		return c.fenceAbandonedKeys(ctx, name, collectionID, keys, options)
+	}
+	return nil
+}
+
+// fenceAbandonedKeys precedes a write of keys with a request ID, in a cluster that refuses a producer beside it.
 func (c *Client) fenceAbandonedKeys(ctx context.Context, name, collectionID string, keys keyList, options *writeOptions) *Error {
 	if c.producer.findUnfencedTarget(collectionID) == nil {
 		return nil
@@ -185,7 +221,7 @@ func (c *Client) fenceAllAbandonedWrites(ctx context.Context, name, collectionID
 	if target == nil {
 		return nil
 	}
-	if failure := c.producer.waitUntilFenceable(ctx, target.highestAbandoned.Load()); failure != nil {
+	if failure := c.producer.waitUntilFenceable(ctx, target.highestAbandoned.Load(), !options.retriesDisabled); failure != nil {
 		return failure
 	}
 	return c.sendFence(ctx, name, []string{"any key"}, writeOptions{expectedID: collectionID, retriesDisabled: options.retriesDisabled, requiresFence: true})

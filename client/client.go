@@ -74,6 +74,8 @@ type Client struct {
 	filterDeletes sync.Map
 	// ticket is nil before the first write.
 	ticket atomic.Pointer[heldTicket]
+	// acceptsProducerWithRequestID is set once a gateway has reported that with a ticket.
+	acceptsProducerWithRequestID atomic.Bool
 }
 
 // New returns a Client. It connects on the first call.
@@ -124,8 +126,7 @@ func (c *Client) Ping(ctx context.Context) error {
 
 // Close frees the Client's entries in the cluster's retry tables, for which it waits at most one second, and
 // closes the connections. Calls in progress fail. It also ends the attempts of the writes with an unknown outcome, and
-// returns an *Error if the log has not confirmed that. It neither ends nor reports a write with WithRequestID,
-// which any process may still resend.
+// returns an *Error if the log has not confirmed that. Any process may still resend a write with WithRequestID.
 func (c *Client) Close() error {
 	return errors.Join(c.closeProducer(), c.balancer.close())
 }

@@ -22,6 +22,7 @@ type writeOptions struct {
 	condition       string
 	mustExist       bool
 	versions        []uint64
+	isDelete        bool
 	// maySkipRows is set for a write whose result has SkippedKeys.
 	maySkipRows bool
 	// requiresFence makes the write fail unless every log group has fenced the abandoned writes.

@@ -29,6 +29,9 @@ func (c *Client) closeProducer() error {
 	}
 	for collectionID, stored := range c.producer.targets.Range {
 		target := stored.(*producerTarget)
+		if !target.hasSentHeader.Load() {
+			continue
+		}
 		isIdle := !c.producer.HasPendingWrites()
 		request := &veclogv1.CloseProducerRequest{
 			Collection: target.name, ExpectedId: collectionID.(string), ProducerId: c.producer.ID[:],

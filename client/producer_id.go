@@ -10,7 +10,7 @@ import (
 func (c *Client) GetProducerID() [16]byte { return c.producer.ID }
 
 // CloseProducer ends the writes of another Client, such as one whose process was killed, to the collection with
-// collectionID. Once it has succeeded, no attempt that the other Client had sent without WithRequestID writes a row by key.
+// collectionID. Once it has succeeded, no attempt that the other Client had sent writes a row by key.
 func (c *Client) CloseProducer(ctx context.Context, collection, collectionID string, producerID [16]byte) error {
 	request := &veclogv1.CloseProducerRequest{Collection: collection, ExpectedId: collectionID, ProducerId: producerID[:]}
 	_, err := invokeMethod(ctx, c, veclogv1.VeclogClient.CloseProducer, request)

@@ -59,8 +59,8 @@ func (c *Client) Update(ctx context.Context, collection string, rows []RowUpdate
 
 // DeleteByFilter deletes every row that matches the CEL expression throughout the call, and none that does not match
 // when it is deleted. Each attempt is a new evaluation, and none deletes a row after the call has succeeded.
-// Nor does an attempt of a failed call, once a later DeleteByFilter of the collection has succeeded, or Close has returned nil.
-// With WithRequestID, only a successful resend ends them.
+// Nor does an attempt of a failed call, once a later Insert, Update or DeleteByFilter of the collection has succeeded,
+// or Close has returned nil.
 // If collection is an alias whose target is retired or dropped during the call, the call continues on the new target.
 // Unless ctx has a deadline, the timeout is at least 60 s.
 func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, optionList ...WriteOption) (WriteResult, error) {
@@ -93,19 +93,19 @@ func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, 
 // deleteMatches is DeleteByFilter for the collection with collectionID.
 func (c *Client) deleteMatches(ctx context.Context, collection, collectionID, filter string, options writeOptions) (WriteResult, error) {
 	request := &veclogv1.DeleteRequest{Collection: collection, Filter: filter, Condition: options.condition, Versions: options.versions, ExpectedId: collectionID, RequestId: options.requestID}
-	failure := c.closeAbandonedDeletes(ctx, collection, collectionID, &options)
+	registered, failure := c.producer.addTarget(collection, collectionID).runningCalls.beginCall(ctx, ctx.Done(), keyList{})
+	defer registered.finishCall()
 	if failure != nil {
+		return WriteResult{}, failure
+	}
+	if failure = c.closeAbandonedDeletes(ctx, collection, collectionID, &options); failure != nil {
 		return WriteResult{}, failure
 	}
 	if failure = c.fenceAllAbandonedWrites(ctx, collection, collectionID, &options); failure != nil {
 		return WriteResult{}, failure
 	}
-	running := &filterDelete{}
-	if request.RequestId == "" {
-		request.Producer = &veclogv1.Producer{Id: producer.New().ID[:], Sequence: 1}
-		running.closeRequest = &veclogv1.CloseProducerRequest{Collection: collection, ExpectedId: request.ExpectedId, ProducerId: request.Producer.Id}
-		c.filterDeletes.Store(running, nil)
-	}
+	caller := &veclogv1.Producer{Id: producer.New().ID[:], Sequence: 1}
+	running := &filterDelete{closeRequest: &veclogv1.CloseProducerRequest{Collection: collection, ExpectedId: collectionID, ProducerId: caller.Id}}
 	var response *veclogv1.WriteResponse
 	// gRPC sets gateway only if it opened a stream, so an attempt without an address sent nothing.
 	var gateway peer.Peer
@@ -121,6 +121,10 @@ func (c *Client) deleteMatches(ctx context.Context, collection, collectionID, fi
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
 			return c.sendWithTicket(ctx, stub, c.readClocks(), handleFailure, func(ticket *veclogv1.WriteTicket, _ uint32) (err error) {
 				request.WriteTicket = ticket
+				if request.RequestId == "" || c.acceptsProducerWithRequestID.Load() {
+					request.Producer = caller
+					c.filterDeletes.Store(running, nil)
+				}
 				response, err = stub.Delete(ctx, request, grpc.Peer(&gateway))
 				return err
 			})

@@ -57,6 +57,7 @@ func (c *Client) Delete(ctx context.Context, collection string, keys []string, o
 }
 
 func (c *Client) deleteKeys(ctx context.Context, collection string, keys []string, options writeOptions) (WriteResult, error) {
+	options.isDelete = true
 	return c.runWrite(ctx, collection, keyList{len(keys), func(rowIndex int) string { return keys[rowIndex] }}, nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		request := &veclogv1.DeleteRequest{
 			Collection: collection, Keys: keys, Versions: attempt.options.versions, Condition: attempt.options.condition,
@@ -76,7 +77,7 @@ func (c *Client) Flush(ctx context.Context, collection string) (position string,
 	return response.Position, nil
 }
 
-// writeAttempt holds what one attempt sends. Exactly one of requestID and producer is set.
+// writeAttempt holds what one attempt sends. At least one of requestID and producer is set.
 type writeAttempt struct {
 	// stub sends a small write through a stream; see streamingConnection.
 	stub         veclogv1.VeclogClient
@@ -91,17 +92,12 @@ type writeAttempt struct {
 func (c *Client) runWrite(ctx context.Context, collection string, keys keyList, slot *windowSlot, options writeOptions,
 	send func(context.Context, writeAttempt) (*veclogv1.WriteResponse, error),
 ) (WriteResult, error) {
-	startTime := c.readClocks()
+	startTime, callerDone := c.readClocks(), ctx.Done()
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
 	if deadline, _ := ctx.Deadline(); time.Until(deadline) > limits.MaxRetryAge {
 		ctx, cancel = context.WithTimeout(ctx, limits.MaxRetryAge)
 		defer cancel()
-	}
-	var producer *veclogv1.Producer
-	if options.requestID == "" {
-		producer = &veclogv1.Producer{Id: c.producer.ID[:], Sequence: c.producer.BeginWrite()}
-		defer c.producer.FinishWrite(producer.Sequence)
 	}
 
 	var response *veclogv1.WriteResponse
@@ -109,8 +105,11 @@ func (c *Client) runWrite(ctx context.Context, collection string, keys keyList, 
 	var gateway peer.Peer
 	outcome := writeOutcome{rowCount: keys.count}
 	var collectionID string
-	// target is nil without a producer.
+	// producer and target belong to the collection with collectionID.
+	var producer *veclogv1.Producer
 	var target *producerTarget
+	// canBeFenced is false while no attempt has carried producer.
+	canBeFenced := false
 	handleFailure := func(failure *Error) bool {
 		options.reportFailure(failure)
 		if gateway.Addr != nil {
@@ -128,35 +127,43 @@ func (c *Client) runWrite(ctx context.Context, collection string, keys keyList, 
 		rowCount:        keys.count,
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
 			return c.sendWithTicket(ctx, stub, startTime, handleFailure, func(ticket *veclogv1.WriteTicket, retryAgeMillis uint32) (err error) {
-				if producer != nil {
-					producer.RetryAgeMs = retryAgeMillis
-					c.producer.fillHeader(producer, target, options.requiresFence)
+				sent := writeAttempt{stub, collectionID, options.requestID, nil, ticket, grpc.Peer(&gateway), &options}
+				if options.requestID == "" || c.acceptsProducerWithRequestID.Load() {
+					sent.producer, producer.RetryAgeMs, canBeFenced = producer, retryAgeMillis, true
+					c.producer.fillHeader(producer, target, &options)
 					defer func() { target.recordAttempt(producer, err) }()
 				}
-				response, err = send(ctx, writeAttempt{stub, collectionID, options.requestID, producer, ticket, grpc.Peer(&gateway), &options})
+				response, err = send(ctx, sent)
 				return err
 			})
 		},
 		handleFailure: handleFailure,
 	}
-	failure := c.runWithCollectionID(ctx, collection, &options, &outcome, func(resolvedID string) (failure *Error) {
-		if collectionID = resolvedID; producer != nil {
-			target = c.producer.addTarget(collection, collectionID)
-			failure = c.producer.waitUntilKeysAreFenceable(ctx, target, producer.Sequence, keys)
-		} else {
-			failure = c.fenceAbandonedKeys(ctx, collection, collectionID, keys, &options)
+	failure := c.runWithCollectionID(ctx, collection, &options, &outcome, func(resolvedID string) *Error {
+		collectionID, target = resolvedID, c.producer.addTarget(collection, resolvedID)
+		running, failure := target.runningCalls.beginCall(ctx, callerDone, keys)
+		defer running.finishCall()
+		if failure == nil {
+			failure = c.endAbandonedCalls(ctx, collection, collectionID, keys, &options)
+		}
+		if failure == nil {
+			producer = &veclogv1.Producer{Id: c.producer.ID[:], Sequence: c.producer.BeginWrite()}
+			defer c.producer.FinishWrite(producer.Sequence)
+			failure = c.producer.waitUntilKeysAreFenceable(ctx, target, producer.Sequence, keys, !options.retriesDisabled)
 		}
 		if failure != nil {
 			options.reportFailure(failure)
 			return failure
 		}
-		return c.runCall(ctx, attempts)
+		if failure = c.runCall(ctx, attempts); failure != nil {
+			if failure = outcome.annotateError(failure); canBeFenced && len(failure.UnknownRows) > 0 {
+				c.producer.recordAbandonedWrite(target, producer.Sequence, keys, failure.UnknownRows)
+			}
+		}
+		return failure
 	})
 	if failure != nil {
-		if failure = outcome.annotateError(failure); target != nil && len(failure.UnknownRows) > 0 {
-			c.producer.recordAbandonedWrite(target, producer.Sequence, keys, failure.UnknownRows)
-		}
-		return WriteResult{}, failure
+		return WriteResult{}, outcome.annotateError(failure)
 	}
 	if response == nil {
 		return outcome.getResult(), nil

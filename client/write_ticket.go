@@ -33,6 +33,9 @@ func (c *Client) getTicket(ctx context.Context, stub veclogv1.VeclogClient) (*he
 	response, err := stub.GetWriteTicket(ctx, &veclogv1.GetWriteTicketRequest{})
 	switch {
 	case err == nil:
+		if response.AcceptsProducerWithRequestId {
+			c.acceptsProducerWithRequestID.Store(true)
+		}
 		return c.storeTicket(response.GetWriteTicket().GetValue()), nil
 	case isUsable:
 		return held, nil

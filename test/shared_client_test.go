@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -77,4 +78,34 @@ func TestResentDeleteByFilterOfAClientSparesANewerRow(t *testing.T) {
 		require.Equal(t, expectedCount, result.DeletedCount)
 	}
 	require.Empty(t, listChangedKeys(t, cluster, "a"))
+}
+
+func TestAbandonedCallOfAnyKindDoesNotUndoALaterInsert(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1, QueryNodeCount: 1})
+	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 4, LogGroupCount: 2})
+	holder := startAttemptHolder(t, cluster)
+	c := cluster.NewClient(client.Config{Addresses: []string{holder.address}, UnaryWrites: true})
+	for _, write := range listRowWrites() {
+		for _, idPrefixes := range [][2]string{{"", ""}, {"abandoned", ""}, {"", "later"}, {"abandoned", "later"}} {
+			key, requestIDs := fmt.Sprint(write.name, idPrefixes), idPrefixes
+			for index, prefix := range idPrefixes {
+				if prefix != "" {
+					requestIDs[index] += key
+				}
+			}
+			holder.holdCount.Store(1)
+			_, err := write.call(harness.NewContext(t), c, key, client.WithoutRetries(), client.WithRequestID(requestIDs[0]))
+			require.ErrorIs(t, err, client.ErrUnavailable, key)
+			_, err = c.Insert(harness.NewContext(t), "test", []client.Row{{Key: key, Vector: newerRow.Vector}}, client.WithRequestID(requestIDs[1]))
+			require.NoError(t, err, key)
+			releaseAttempt(t, holder.takeAttempt(t))
+			require.Empty(t, listChangedKeys(t, cluster, key))
+
+			// The fence ends only the attempts of that call. A resend is a later call.
+			_, err = write.call(harness.NewContext(t), c, key, client.WithRequestID(requestIDs[0]))
+			require.NoError(t, err, key)
+			require.NotEmpty(t, listChangedKeys(t, cluster, key), "the resend of %s had no effect", key)
+		}
+	}
 }
