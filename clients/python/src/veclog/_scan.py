@@ -116,8 +116,9 @@ def decode_page(response: api.ScanResponse, include_vector: bool) -> ScanResult:
     rows = response.rows[:]
     keys = [row.key for row in rows]
     attributes = parse_attributes_json(response.attributes_json)
-    vectors = extract_vectors(rows) if include_vector else np.empty((len(rows), 0), np.float32)
     versions = [row.version or None for row in rows]
+    # This clears the other fields, so it comes last.
+    vectors = extract_vectors(rows) if include_vector else np.empty((len(rows), 0), np.float32)
     return ScanResult(keys, vectors, attributes, response.position, response.next_cursor, versions=versions)
 
 
