@@ -58,3 +58,11 @@ def test_parquet_versions_are_exact_or_refused(
     client.insert(versioned, ["b"], [[1, 1]])
     assert cluster.run_command("export", versioned, exported).returncode == 0
     assert pq.read_table(exported).sort_by("key")["version"].to_pylist() == [2**60 + 1, None]
+
+
+def test_scan_with_vectors_and_get_without_them_return_versions(client: veclog.Client, collection: str) -> None:
+    client.set_tombstone_retention(collection, 3600)
+    client.insert(collection, ["a"], [[1, 2]], versions=[7])
+    scanned, fetched = client.scan(collection, include_vector=True), client.get(collection, ["a"], omit_vectors=True)
+    assert (scanned.versions, scanned.vectors.tolist()) == ([7], [[1, 2]])
+    assert (fetched.versions, fetched.vectors.shape) == ([7], (1, 0))

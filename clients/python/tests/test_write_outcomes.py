@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import signal
 import subprocess
 import sys
 import threading
@@ -52,7 +53,7 @@ def hold_first_write(cluster: Cluster) -> Iterator[tuple[str, Callable[[], None]
             held.append(lambda: stub(request))
             return set_failure(context, failures[0])
 
-        methods = ("DescribeCollection", "GetWriteTicket", "CloseProducer", "Insert", "Update", "Delete")
+        methods = ("DescribeCollection", "GetWriteTicket", "CloseProducer", "Changes", "Insert", "Update", "Delete")
         with run_gateway(**{method: functools.partial(forward_call, method) for method in methods}) as address:
             yield address, release_attempt, failures
 
@@ -119,6 +120,113 @@ def test_abandoned_row_does_not_replace_a_later_write_of_a_shared_client(
         WRITES[name](shared, collection)
         release_attempt()
     assert client.count(collection, filter="attributes.is_late", consistency="strong").row_count == 0
+
+
+@pytest.mark.parametrize("request_id", ["", "later"])
+@pytest.mark.parametrize("name", [*WRITES, "Delete by filter with a request ID"])
+def test_abandoned_call_does_not_undo_a_later_insert(
+    cluster: Cluster, client: veclog.Client, collection: str, name: str, request_id: str
+) -> None:
+    write: Write = WRITES.get(name, lambda client, collection: client.delete(collection, filter="true", request_id="1"))
+    with hold_first_write(cluster) as (address, release_attempt, failures), veclog.Client(address) as proxied:
+        failures[0] = Failure(grpc.StatusCode.INTERNAL)
+        with pytest.raises(veclog.VeclogError):
+            write(proxied, collection)
+        proxied.insert(collection, ["a"], [[2, 0]], [{"is_newer": True}], request_id=request_id)
+        release_attempt()
+    assert client.count(collection, filter="attributes.is_newer", consistency="strong").row_count == 1
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_write_fences_a_canceled_task_that_was_not_awaited(is_nested: bool) -> None:
+    producers: list[api.Producer] = []
+    has_arrived, is_finished = threading.Event(), threading.Event()
+
+    def handle_delete(request: bytes, _: grpc.ServicerContext) -> bytes:
+        producers.append(api.DeleteRequest.FromString(request).producer)
+        if len(producers) == 1:
+            has_arrived.set()
+            is_finished.wait(TIMEOUT_SECONDS)
+        return SUCCESS
+
+    async def cancel_and_write(address: str) -> None:
+        async with veclog.AsyncClient(address) as client:
+            call = client.delete("photos", ["a"])
+            task = asyncio.create_task(asyncio.wait_for(call, TIMEOUT_SECONDS) if is_nested else call)
+            assert await asyncio.to_thread(has_arrived.wait, TIMEOUT_SECONDS)
+            task.cancel()
+            await client.delete("photos", ["a"])
+            is_finished.set()
+
+    with run_gateway(8, Delete=handle_delete, CloseProducer=lambda *_: b"") as address:
+        asyncio.run(cancel_and_write(address))
+    assert producers[1].lowest_pending_sequence > producers[0].sequence
+
+
+def test_signal_ends_every_request_of_a_large_write() -> None:
+    update_sequences: list[int] = []
+    delete_producers: list[api.Producer] = []
+    both_arrived, is_finished = threading.Barrier(2, timeout=TIMEOUT_SECONDS), threading.Event()
+
+    def handle_update(request: bytes, _: grpc.ServicerContext) -> bytes:
+        update_sequences.append(api.UpdateRequest.FromString(request).producer.sequence)
+        if both_arrived.wait() == 0:
+            signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGUSR1)
+        is_finished.wait(TIMEOUT_SECONDS)
+        return SUCCESS
+
+    def handle_delete(request: bytes, _: grpc.ServicerContext) -> bytes:
+        delete_producers.append(api.DeleteRequest.FromString(request).producer)
+        return SUCCESS
+
+    def raise_twice(*_: object) -> None:
+        # The second signal arrives while the call waits for its other thread, if it still does so.
+        if repeat.ident is None:
+            repeat.start()
+        raise KeyboardInterrupt
+
+    repeat = threading.Timer(5, signal.pthread_kill, [threading.main_thread().ident, signal.SIGUSR1])
+    previous_handler = signal.signal(signal.SIGUSR1, raise_twice)
+    handlers: dict[str, Any] = {"Update": handle_update, "Delete": handle_delete, "CloseProducer": lambda *_: b""}
+    with run_gateway(8, **handlers) as address, veclog.Client(address, timeout=TIMEOUT_SECONDS) as client:
+        try:
+            with pytest.raises(KeyboardInterrupt):
+                client.update("photos", map(str, range(1001)), {"a": 1})
+            repeat.cancel()
+            client.delete("photos", ["0", "1000"])
+        finally:
+            is_finished.set()
+            signal.signal(signal.SIGUSR1, previous_handler)
+    assert delete_producers[0].lowest_pending_sequence > max(update_sequences)
+
+
+def test_resend_of_a_long_call_writes_no_request_that_the_cluster_has_forgotten(
+    client: veclog.Client, collection: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    keys = [str(index) for index in range(6000)]
+    vectors = [[1.0, 0.0]] * len(keys)
+
+    def insert_rows(forgotten_count: int, vectors: list[list[float]]) -> None:
+        # For the cluster, an ID that it has never seen equals one that it has forgotten.
+        with monkeypatch.context() as patch:
+            patch.setattr(
+                "veclog._writer._derive_request_id",
+                lambda _, start: f"{start}-{forgotten_count if start < 1000 * forgotten_count else 0}",
+            )
+            client.insert(collection, keys, vectors, [{"a": 1}] * len(keys), request_id="upload")
+
+    with pytest.raises(veclog.InvalidArgumentError):
+        insert_rows(0, [*vectors[:-1], [float("nan"), 0]])
+    client.delete(collection, keys[:5000])
+    # The failed request has no recorded ID, because its row was invalid.
+    insert_rows(4, vectors)
+    assert sorted(client.scan(collection).keys) == keys[5000:]
+    with pytest.raises(veclog.InvalidArgumentError, match="already used"):
+        insert_rows(4, [[2, 0]] * len(keys))
+    with pytest.raises(veclog.VeclogError, match="has expired") as raised:
+        insert_rows(6, vectors)
+    assert len(raised.value.unknown_rows) == len(keys)
+    assert client.count(collection).row_count == 1000
 
 
 def test_resent_delete_by_filter_spares_a_newer_row(client: veclog.Client, collection: str) -> None:
@@ -347,6 +455,7 @@ def test_call_with_a_request_id_is_split_as_by_earlier_releases() -> None:
         row_counts[request.request_id] = len(request.rows)
         return SUCCESS
 
-    with connect_to_gateway(Update=handle_update) as client:
+    unrecorded = Failure(grpc.StatusCode.FAILED_PRECONDITION)
+    with connect_to_gateway(Update=handle_update, Delete=lambda _, context: set_failure(context, unrecorded)) as client:
         client.update("photos", map(str, range(1500)), {"a": 1}, request_id="upload")
     assert row_counts == {"upload": 1000, "upload/rows-from-1000": 500}

@@ -23,7 +23,7 @@ from ._count import decode_count_result
 from ._errors import ConflictError, InvalidArgumentError, NotFoundError, VeclogError, convert_encoding_errors
 from ._integers import IntegerDeclarations, convert_integers
 from ._scan import ScanResult, concatenate_pages, decode_page
-from ._scheduler import MAX_INLINE_ROW_COUNT, AsyncioScheduler, Scheduler
+from ._scheduler import MAX_INLINE_ROW_COUNT, AsyncioScheduler, BlockingScheduler, Scheduler
 from ._search import (
     Search,
     SearchOptions,
@@ -80,10 +80,10 @@ _MAX_TIMEOUT_SECONDS = 1e9
 class AsyncClient:
     """A Client for asyncio, with the same arguments, calls and guarantees. Tasks and event loops can share one.
 
-    The outcome of a canceled write is unknown: its rows may still commit.
+    The outcome of a canceled write is unknown: its rows may still commit, but not after a later write of their keys.
     """
 
-    _scheduler: Scheduler = AsyncioScheduler()
+    _scheduler_class: type[BlockingScheduler | AsyncioScheduler] = AsyncioScheduler
 
     def __init__(
         self,
@@ -102,6 +102,7 @@ class AsyncClient:
         if tls or tls_ca is not None:
             credentials = grpc.ssl_channel_credentials(None if tls_ca is None else Path(tls_ca).read_bytes())
         self._timeout = min(timeout, _MAX_TIMEOUT_SECONDS)
+        self._scheduler: Scheduler = self._scheduler_class()
         self._transport = Transport(addresses, credentials, (api_key or "").strip(), self._scheduler)
         self._session = Session()
         self._integers = IntegerDeclarations(self._transport)
@@ -123,7 +124,7 @@ class AsyncClient:
         """End the attempts of the writes with an unknown outcome, within 1 s, and close the connections.
 
         If the cluster has not confirmed that those attempts can no longer commit, raise a VeclogError. The connections
-        are closed in either case. A write with a request_id is neither ended nor reported.
+        are closed in either case. Any process may still resend a write with a request_id.
         """
         requests = self._writer.build_close_requests()
         errors = await self._transport.close("CloseProducer", *requests, min(self._timeout, _CLOSE_SECONDS))
@@ -134,6 +135,19 @@ class AsyncClient:
                 error.message = f"a write to {name!r} with an unknown outcome can still commit: {error.message}"
                 raise error
 
+    @property
+    def producer_id(self) -> bytes:
+        """The ID under which this client numbers its writes."""
+        return self._writer.producer_id
+
+    async def close_producer(self, collection: str, producer_id: bytes, *, expected_id: str = "") -> None:
+        """End the writes of another client, such as one whose process was killed, to a collection.
+
+        Once it has returned, no request that the client with producer_id had sent writes a row by key.
+        """
+        request = api.CloseProducerRequest(collection=collection, producer_id=producer_id, expected_id=expected_id)
+        await self._call_method("CloseProducer", request, api.CloseProducerResponse)
+
     async def create_collection(
         self,
         name: str,
@@ -142,6 +156,7 @@ class AsyncClient:
         metric: Metric,
         vector_type: VectorType = "float32",
         shard_count: int | None = None,
+        log_group_count: int | None = None,
         seal_interval_seconds: float | None = None,
         attribute_types: Mapping[str, str] | None = None,
         tombstone_retention_seconds: float = 0,
@@ -154,6 +169,8 @@ class AsyncClient:
         for which the key and version of a delete are kept.
         """
         request = api.CreateCollectionRequest(name=name, dimension=dimension, metric=metric, shard_count=shard_count)
+        if log_group_count is not None:
+            request.log_group_count = log_group_count
         request.attribute_types.update(attribute_types or {})
         if vector_type != "float32":
             # A gateway of the first release rejects this field.
@@ -527,13 +544,18 @@ class AsyncClient:
         collection: str,
         keys: Iterable[str],
         *,
+        omit_vectors: bool = False,
         positions: Iterable[str] = (),
         consistency: Consistency = "bounded",
         expected_id: str = "",
     ) -> GetResult:
-        """Return the rows that exist among at most 10,000 keys, with their stored vectors as float32."""
+        """Return the rows that exist among at most 10,000 keys, with their stored vectors as float32.
+
+        With omit_vectors, `vectors` has no columns.
+        """
         key_list = conversion.convert_strings("keys", keys)
         request = api.GetRequest(collection=collection, keys=key_list, consistency=consistency, expected_id=expected_id)
+        request.omit_vectors = omit_vectors
         response = await self._run_read("Get", request, api.GetResponse, positions) if key_list else api.GetResponse()
 
         def decode_rows() -> list[GetResult]:

@@ -13,7 +13,7 @@ Parameters = ParamSpec("Parameters")
 
 
 class _BlockingCalls(AsyncClient):
-    _scheduler = BlockingScheduler()
+    _scheduler_class = BlockingScheduler
 
 
 def _make_blocking(
@@ -58,6 +58,11 @@ class Client:
     def __exit__(self, _class: object, exception: BaseException | None, _traceback: object) -> None:
         run_coroutine(self._calls.__aexit__(_class, exception, _traceback))
 
+    @property
+    def producer_id(self) -> bytes:
+        """The ID under which this client numbers its writes."""
+        return self._calls.producer_id
+
     def change_pages(self, collection: str, cursor: str = "", **options: Unpack[ChangeOptions]) -> Iterator[ChangePage]:
         """Yield the pages of changes from cursor on, until one is caught up. With wait_seconds, it never ends."""
         pages = self._calls.change_pages(collection, cursor, **options)
@@ -69,6 +74,7 @@ class Client:
             yield page
 
     close = _make_blocking(AsyncClient.close)
+    close_producer = _make_blocking(AsyncClient.close_producer)
     create_collection = _make_blocking(AsyncClient.create_collection)
     list_collections = _make_blocking(AsyncClient.list_collections)
     describe_collection = _make_blocking(AsyncClient.describe_collection)

@@ -32,6 +32,8 @@ class VeclogError(Exception):
         self.refused_rows: list[int] = []
         self.unknown_rows: list[int] = []
         self.position = ""
+        # The status of the last attempt, if a gateway or gRPC has failed it.
+        self.code: grpc.StatusCode | None = None
         # Whether the request of the last attempt is known not to have left this process.
         self.is_unsent = False
         # Replaces the write ticket that the gateway has rejected.
@@ -111,7 +113,7 @@ def convert_error(cause: grpc.RpcError) -> VeclogError:
         # resets of a stream whose request may have arrived.
         error_class = InvalidArgumentError if "larger than max" in (cause.details() or "") else UnavailableError
     error = error_class(cause.details() or cause.code().name)
-    error.retryable = error_class is UnavailableError
+    error.code, error.retryable = cause.code(), error_class is UnavailableError
     error.is_unsent = not details and error.message.startswith(_UNSENT_MESSAGE_PREFIXES)
     for packed in details:
         if packed.Unpack(detail := api.ErrorDetail()):

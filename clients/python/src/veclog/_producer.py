@@ -3,6 +3,7 @@
 A write is abandoned if its request has ended with unknown rows. Such a row must never replace a row that the client
 writes in a later call. A later write of the same key fences it by its lowest pending sequence, but only if no write
 that is older than the abandoned one is still pending. So a write of that key first waits for those older writes.
+A write with a request ID has a sequence too, which fences the attempts of that call, but no resend.
 """
 
 import collections
@@ -54,7 +55,7 @@ class Producer:
     """Numbers requests so that the log can recognize a retry and reject a late attempt."""
 
     def __init__(self) -> None:
-        self._id = os.urandom(16)
+        self.id = os.urandom(16)
         self._lock = threading.Lock()
         self._last_sequence = 0
         self._pending_sequences: collections.deque[int] = collections.deque()
@@ -77,6 +78,10 @@ class Producer:
         with self._lock:
             return self._pending_sequences[0] if self._pending_sequences else self._last_sequence + 1
 
+    def has_pending_writes(self) -> bool:
+        """Return whether some sequence is reserved."""
+        return bool(self._pending_sequences)
+
     def get_highest_unfenced(self, collection_id: str) -> int:
         """Return the highest abandoned sequence that may still commit in a collection, or 0."""
         target = self._targets_by_id.get(collection_id)
@@ -95,12 +100,15 @@ class Producer:
     def fill_header(self, request: WriteRequest, sequence: int, age_ms: int, *, requires_fence: bool) -> None:
         """Prepare an attempt. Unless requires_fence is set, omit a fence that a log group has just missed."""
         header = request.producer
-        header.id, header.sequence, header.retry_age_ms = self._id, sequence, age_ms
+        header.id, header.sequence, header.retry_age_ms = self.id, sequence, age_ms
         with self._lock:
             target = self._targets_by_id.setdefault(request.expected_id, _Target(request.collection))
             target.name, header.lowest_pending_sequence = request.collection, self._pending_sequences[0]
             is_fence_deferred = not requires_fence and time.monotonic() < target.fence_retry_time
             header.has_no_abandoned_writes = is_fence_deferred or not target.has_unfenced_writes()
+            if request.request_id and not target.has_unfenced_writes():
+                # Beside a request ID, this field costs a commit.
+                header.lowest_pending_sequence = 0
 
     def record_attempt(self, request: WriteRequest, error: VeclogError | None) -> None:
         """Take the result of an attempt."""
@@ -139,7 +147,7 @@ class Producer:
                 (requests.optional if is_idle and not target.has_unfenced_writes() else requests.required).append(
                     api.CloseProducerRequest(
                         collection=target.name,
-                        producer_id=self._id,
+                        producer_id=self.id,
                         expected_id=collection_id,
                         has_no_abandoned_writes=is_idle and not target.highest_abandoned,
                     )

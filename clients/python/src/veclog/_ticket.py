@@ -11,6 +11,8 @@ from ._transport import Transport
 
 # After the first age one write fetches a new ticket. The others use the old one until the second.
 _REFRESH_AGE_SECONDS, _MAX_AGE_SECONDS = 60, 600
+# An attempt of this age gets the recorded outcome of its write or FAILED_PRECONDITION, and writes nothing.
+EXPIRED_AGE_MS = 240_000
 
 
 class Instant(NamedTuple):
@@ -37,6 +39,8 @@ class TicketHolder:
         # The value and the time of its receipt.
         self._held: tuple[bytes, Instant] | None = None
         self._refresh_lock = threading.Lock()
+        # Set once a gateway has reported it with a ticket.
+        self.accepts_producer_with_request_id = False
 
     async def get_ticket(self, deadline: float) -> api.WriteTicket:
         """Return the ticket for one attempt. If a fetch is due, raise its error only if no usable ticket is held."""
@@ -56,6 +60,8 @@ class TicketHolder:
         response = await self._transport.send_request(
             "GetWriteTicket", api.GetWriteTicketRequest(), api.GetWriteTicketResponse, deadline
         )
+        if response.accepts_producer_with_request_id:
+            self.accepts_producer_with_request_id = True
         held = self._held = response.write_ticket.value, read_clocks()
         return held
 

@@ -11,9 +11,11 @@ import threading
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
+import grpc
 import numpy as np
 
 from . import veclog_pb2 as api
+from ._call_progress import CallProgress
 from ._conversion import decode_collection
 from ._errors import (
     AccessDeniedError,
@@ -26,9 +28,9 @@ from ._errors import (
 )
 from ._insert_window import InsertWindow
 from ._producer import CloseRequests, Producer, WriteRequest
-from ._scheduler import MAX_INLINE_ROW_COUNT
+from ._scheduler import MAX_INLINE_ROW_COUNT, ItemFunction
 from ._session import Session
-from ._ticket import TicketHolder, read_clocks
+from ._ticket import EXPIRED_AGE_MS, TicketHolder, read_clocks
 from ._token import Token, decode_token, encode_token
 from ._transport import EncodedFields, Transport
 from ._types import Collection, VectorType, WriteResult
@@ -70,6 +72,10 @@ class _WriteOutcome:
         self._rows[rows] = _RowOutcome.ACKNOWLEDGED
         self._merge_position(response.position)
         self._skipped_keys_by_start[rows.start] = response.skipped_keys
+
+    def set_rows(self, rows: slice, row_outcome: _RowOutcome) -> None:
+        """Record the outcome that rows have from an earlier call."""
+        self._rows[rows] = row_outcome
 
     def get_skipped_keys(self) -> list[str]:
         return [key for _, keys in sorted(self._skipped_keys_by_start.items()) for key in keys]
@@ -124,6 +130,7 @@ class Writer:
         # The ID of each name, and the monotonic time until which it is valid.
         self._ids_by_name: dict[str, tuple[str, float]] = {}
         self._schemas_by_name: dict[str, Collection] = {}
+        self.producer_id = self._producer.id
         _raise_malloc_thresholds()
 
     async def write_rows(
@@ -140,6 +147,7 @@ class Writer:
         self._transport.check_process()
         if not keys:
             return WriteResult("")
+        await self._wait_for_interrupted_calls()
         # The first request shares its deadline with the lookups of the collection's ID.
         deadline = time.monotonic() + self._timeout
         outcome = _WriteOutcome(keys)
@@ -158,46 +166,78 @@ class Writer:
                 raise InvalidArgumentError(f"cannot encode the request from row {rows.start}: {error!r}") from error
             return request, encoded_fields
 
-        async def write_batch(collection_id: str, start: int, max_row_count: int = rows_per_request) -> None:
+        async def write_batch(
+            collection_id: str, start: int, max_row_count: int = rows_per_request, *, is_durable: bool = False
+        ) -> None:
             if errors:
                 return
             row_count = min(max_row_count, len(keys) - start)
             rows = slice(start, start + row_count)
-            timeout = self._timeout if start else deadline - time.monotonic()
+            timeout = self._timeout if start or is_durable else deadline - time.monotonic()
             try:
                 request, encoded_fields = await self._transport.scheduler.run_conversion(
                     functools.partial(convert_rows, collection_id, rows), is_large=len(keys) > MAX_INLINE_ROW_COUNT
                 )
                 if row_count == 1 or _count_bytes(request, encoded_fields) <= _MAX_REQUEST_BYTES:
-                    return await self._send_with_retries(request, encoded_fields, rows, outcome, timeout)
+                    send = self._look_up_outcome if is_durable else self._send_with_retries
+                    return await send(request, encoded_fields, rows, outcome, timeout)
                 # Attributes take up to 11 times their stored size in a request.
                 del request, encoded_fields
-                await write_batch(collection_id, start, row_count // 2)
-                await write_batch(collection_id, start + row_count // 2, row_count - row_count // 2)
+                half_count = row_count // 2
+                await write_batch(collection_id, start, half_count, is_durable=is_durable)
+                await write_batch(collection_id, start + half_count, row_count - half_count, is_durable=is_durable)
             except VeclogError as error:
                 error.message = _shift_row_index(error.message, start)
                 errors.append(error)
 
-        async def write_batches(collection_id: str) -> None:
-            errors.clear()
-            starts = range(0, len(keys), rows_per_request)
-            if request_id:
-                # Only the first request detects a reuse of the ID for other rows, which must write nothing.
-                await write_batch(collection_id, 0)
-                starts = starts[1:]
-                if starts and len(keys) <= _MAX_ROW_COUNT and errors and errors[0].message.startswith("request_id:"):
-                    # Another client may have sent these rows as one request, and the log recognizes only an equal one.
-                    errors.clear()
-                    await write_batch(collection_id, 0, len(keys))
-                    starts = range(0)
+        async def run_batches(function: ItemFunction[int], starts: range) -> None:
             # The last occurrence of a repeated key wins only if the requests are sequential.
             if len(starts) <= 1 or len(set(keys)) < len(keys):
                 for start in starts:
-                    await write_batch(collection_id, start)
+                    await function(start)
             else:
-                await self._transport.scheduler.run_concurrently(
-                    functools.partial(write_batch, collection_id), starts, _CONCURRENT_REQUEST_COUNT
-                )
+                await self._transport.scheduler.run_concurrently(function, starts, _CONCURRENT_REQUEST_COUNT)
+
+        async def write_identified_batches(collection_id: str, starts: range) -> None:
+            progress = CallProgress(self._transport, self._tickets, collection, collection_id, request_id, keys)
+            durable_count = await progress.fetch_durable_count(len(starts), deadline)
+
+            async def write_and_record(start: int) -> None:
+                index, start_time = start // rows_per_request, time.monotonic()
+                await write_batch(collection_id, start, is_durable=index < durable_count)
+                if outcome.is_acknowledged(slice(start, start + rows_per_request)):
+                    await progress.add_request(index, time.monotonic() - start_time)
+
+            # The first request to be sent detects a reuse of the ID for other rows, which must write nothing.
+            # Of the durable requests, the cluster forgets the last one last.
+            first_index = max(durable_count - 1, 0)
+            await write_and_record(starts[first_index])
+            if errors and errors[0].message.startswith("request_id:"):
+                if len(keys) <= _MAX_ROW_COUNT and not durable_count:
+                    # Another client may have sent these rows as one request, and the log recognizes only an equal one.
+                    errors.clear()
+                    await write_batch(collection_id, 0, len(keys))
+                return
+            durable_rows = slice(0, durable_count * rows_per_request)
+            if durable_count and not outcome.get_position():
+                # Nothing shows that the earlier call had the same rows.
+                outcome.set_rows(durable_rows, _RowOutcome.UNKNOWN)
+                if not errors:
+                    raise VeclogError(f"request_id {request_id!r} has expired, but a call has used it for these keys")
+            else:
+                outcome.set_rows(durable_rows, _RowOutcome.ACKNOWLEDGED)
+            # The requests with an unknown outcome come next, because the cluster must still remember them.
+            await run_batches(write_and_record, starts[first_index + 1 :])
+            await run_batches(write_and_record, starts[:first_index])
+            await progress.write_record()
+
+        async def write_batches(collection_id: str) -> None:
+            errors.clear()
+            starts = range(0, len(keys), rows_per_request)
+            if request_id and len(starts) > 1:
+                await write_identified_batches(collection_id, starts)
+            else:
+                await run_batches(functools.partial(write_batch, collection_id), starts)
             if errors:
                 raise errors[0]
 
@@ -216,6 +256,7 @@ class Writer:
     async def delete_matches(self, collection: str, filter: str, request_id: str, expected_id: str) -> WriteResult:
         """Delete by filter. If the target of an alias is retired or dropped meanwhile, continue on its new target."""
         self._transport.check_process()
+        await self._wait_for_interrupted_calls()
         deadline = time.monotonic() + max(self._timeout, _MIN_FILTER_DELETE_SECONDS)
         collection_id = expected_id or await self._fetch_collection_id(collection, deadline, allow_stale=False)
         while True:
@@ -234,11 +275,7 @@ class Writer:
         self, collection: str, filter: str, request_id: str, expected_id: str, deadline: float
     ) -> WriteResult:
         """Make attempts, each a new evaluation of the collection with expected_id, until one has succeeded."""
-        for earlier in self._abandoned_deletes.copy().values():
-            if earlier.expected_id == expected_id:
-                earlier.collection = collection
-                await self._transport.call_method("CloseProducer", earlier, api.CloseProducerResponse, deadline)
-                self._abandoned_deletes.pop(earlier.producer_id, None)
+        await self._close_abandoned_deletes(collection, expected_id, deadline)
         request = api.DeleteRequest(
             collection=collection, filter=filter, expected_id=expected_id, request_id=request_id
         )
@@ -253,6 +290,9 @@ class Writer:
         async def run_attempt() -> api.WriteResponse:
             nonlocal may_have_deleted
             await self._attach_ticket(request, deadline)
+            if self._may_send_producer(request):
+                request.producer.CopyFrom(producer)
+                self._running_deletes[producer.id] = closure
             # An interruption leaves the outcome unknown.
             earlier_may_have_deleted, may_have_deleted = may_have_deleted, True
             try:
@@ -265,9 +305,6 @@ class Writer:
 
         closure = api.CloseProducerRequest(collection=collection, expected_id=expected_id, producer_id=producer.id)
         response = None
-        if not request_id:
-            request.producer.CopyFrom(producer)
-            self._running_deletes[producer.id] = closure
         try:
             response = await self._transport.run_with_retries(run_attempt, deadline)
         except (InvalidArgumentError, OverloadedError) as error:
@@ -278,11 +315,27 @@ class Writer:
             vars(replacement).update(vars(error))
             raise replacement from None
         finally:
-            if response is None and may_have_deleted and not request_id:
+            if response is None and may_have_deleted and request.HasField("producer"):
                 self._abandoned_deletes[producer.id] = closure
             self._running_deletes.pop(producer.id, None)
         self._session.add_position(collection, response.position)
         return WriteResult(response.position, deleted_count=response.deleted_count)
+
+    async def _close_abandoned_deletes(self, collection: str, collection_id: str, deadline: float) -> None:
+        """End the attempts of the failed deletes by filter in the collection with collection_id."""
+        for earlier in self._abandoned_deletes.copy().values():
+            if earlier.expected_id == collection_id:
+                earlier.collection = collection
+                await self._transport.call_method("CloseProducer", earlier, api.CloseProducerResponse, deadline)
+                self._abandoned_deletes.pop(earlier.producer_id, None)
+
+    async def _wait_for_interrupted_calls(self) -> None:
+        """Let the calls that their callers have given up record themselves as abandoned."""
+        if self._running_deletes or self._producer.has_pending_writes():
+            await self._transport.scheduler.wait_for_interrupted_calls()
+
+    def _may_send_producer(self, request: WriteRequest) -> bool:
+        return not request.request_id or self._tickets.accepts_producer_with_request_id
 
     def build_close_requests(self) -> CloseRequests:
         """Return the requests that free the producer's retry table entries, which otherwise expire after 5 minutes."""
@@ -375,6 +428,29 @@ class Writer:
                 error.refused_rows, error.unknown_rows, error.position = [], [], ""
                 raise
 
+    async def _look_up_outcome(
+        self, request: WriteRequest, encoded_fields: EncodedFields, rows: slice, outcome: _WriteOutcome, timeout: float
+    ) -> None:
+        """Fetch the result of a request that an earlier call has made durable, and write nothing."""
+        method, deadline = type(request).__name__.removesuffix("Request"), time.monotonic() + timeout
+
+        async def run_attempt() -> api.WriteResponse:
+            await self._attach_ticket(request, deadline)
+            request.write_ticket.retry_age_ms = EXPIRED_AGE_MS
+            return await self._transport.send_request(method, request, api.WriteResponse, deadline, encoded_fields)
+
+        try:
+            outcome.add_success(rows, await self._transport.run_with_retries(run_attempt, deadline))
+        except VeclogError as error:
+            if error.code != grpc.StatusCode.FAILED_PRECONDITION:
+                raise
+            # The rows are so old that every read sees them without a token.
+            if _may_skip_rows(request):
+                raise VeclogError(
+                    f"an earlier call with this request_id has completed rows {rows.start} to {rows.stop - 1}, "
+                    "but the cluster no longer knows which of them it skipped"
+                ) from None
+
     async def _send_with_retries(
         self,
         request: WriteRequest,
@@ -393,10 +469,11 @@ class Writer:
 
         async def run_attempt() -> None:
             nonlocal is_movable
+            self._transport.scheduler.check_interruption()
             await self._attach_ticket(request, deadline)
             age_ms = int(1000 * min(start.get_age_seconds(), _MAX_WRITE_SECONDS))
             request.write_ticket.retry_age_ms = age_ms
-            if not request.request_id:
+            if self._may_send_producer(request):
                 self._producer.fill_header(request, sequence, age_ms, requires_fence=requires_fence)
             try:
                 response = await self._transport.send_request(
@@ -421,7 +498,10 @@ class Writer:
                 self._producer.record_abandoned_write(request, unknown_keys)
 
         keys = outcome.keys[rows]
-        if request.request_id and self._producer.get_highest_unfenced(request.expected_id):
+        # A late delete cannot undo a delete.
+        if method != "Delete" and self._abandoned_deletes:
+            await self._close_abandoned_deletes(request.collection, request.expected_id, deadline)
+        if not self._may_send_producer(request) and self._producer.get_highest_unfenced(request.expected_id):
             await self._send_fence(request, keys, deadline)
         with self._producer.reserve_sequence() as sequence, contextlib.ExitStack() as on_exit:
             on_exit.callback(record_unknown_rows)
