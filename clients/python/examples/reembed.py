@@ -29,6 +29,8 @@ class Checkpoint:
     # The keys of the page that is being written, and those of each page during which an earlier run has ended.
     pending_keys: list[str] = field(default_factory=list)
     interrupted_keys: list[str] = field(default_factory=list)
+    # The hexadecimal producer ID of the client that writes pending_keys.
+    producer_id: str = ""
 
     def save(self, path: Path) -> None:
         """Replace the file at path atomically."""
@@ -82,7 +84,14 @@ class Reembedding:
         checkpoint = Checkpoint(**json.loads(path.read_text())) if path.exists() else Checkpoint(target_id)
         if checkpoint.target_id != target_id:
             raise ValueError(f"{path} belongs to the target with ID {checkpoint.target_id}, expected {target_id}")
+        own_producer_id = self.client.producer_id.hex()
+        if checkpoint.pending_keys and checkpoint.producer_id not in ("", own_producer_id):
+            # The requests of a killed process can still be in transit.
+            self.client.close_producer(self.target, bytes.fromhex(checkpoint.producer_id), expected_id=target_id)
+        checkpoint.producer_id = own_producer_id
         checkpoint.interrupted_keys = sorted({*checkpoint.interrupted_keys, *checkpoint.pending_keys})
+        # A stale first page could be older than the rows that an earlier run has copied.
+        is_first_page = True
         while not self._is_aborted.is_set():
             is_finishing = self._is_finishing.is_set()
             page = self.client.changes(
@@ -93,8 +102,9 @@ class Reembedding:
                 part_count=part_count,
                 omit_vectors=True,
                 wait_seconds=0 if is_finishing else WAIT_SECONDS,
-                consistency="strong" if is_finishing else "bounded",
+                consistency="strong" if is_finishing or is_first_page else "bounded",
             )
+            is_first_page = False
             if page:
                 checkpoint.pending_keys = page.keys + page.deleted_keys
                 checkpoint.save(path)
@@ -120,12 +130,37 @@ class Reembedding:
         if indexes := [index for index, key in enumerate(rows.keys) if key in skipped_keys]:
             keys, attributes = [rows.keys[index] for index in indexes], [rows.attributes[index] for index in indexes]
             self.client.insert(self.target, keys, vectors[indexes], attributes, expected_id=target_id)
+        versions = zip(rows.keys, rows.versions, strict=True)
+        self._check_versions(
+            {key: version for key, version in versions if not version or key in skipped_keys}, target_id
+        )
 
     def _delete_keys(self, keys: list[str], versions: list[int | None], target_id: str) -> None:
         versioned = {key: version for key, version in zip(keys, versions, strict=True) if version}
         result = self.client.delete(self.target, versioned, versions=versioned.values(), expected_id=target_id)
+        if skipped_keys := result.skipped_keys:
+            # Only a live row shows its version, so a placeholder replaces each row or tombstone until the delete below.
+            placeholders = np.ones((len(skipped_keys), self.client.describe_collection(self.target).dimension))
+            self.client.insert(self.target, skipped_keys, placeholders, expected_id=target_id)
+            self._check_versions({key: versioned[key] for key in skipped_keys}, target_id)
         plain_keys = [key for key in keys if key not in versioned]
-        self.client.delete(self.target, plain_keys + result.skipped_keys, expected_id=target_id)
+        self.client.delete(self.target, plain_keys + skipped_keys, expected_id=target_id)
+
+    def _check_versions(self, source_versions: dict[str, int | None], target_id: str) -> None:
+        """Fail if a row that was written without a version has kept a higher one than it has in source.
+
+        No write can lower a version, and the higher one would make target skip later writes of that key.
+        """
+        stored = self.client.get(self.target, source_versions, omit_vectors=True, expected_id=target_id)
+        versions = zip(stored.keys, stored.versions, strict=True)
+        if higher := {key: version for key, version in versions if (version or 0) > (source_versions[key] or 0)}:
+            # Their tombstones expire, unlike the rows.
+            self.client.delete(self.target, higher, expected_id=target_id)
+            key, version = next(iter(higher.items()))
+            raise ValueError(
+                f"key {key!r} has version {version} in {self.target}, expected {source_versions[key]}: its tombstone "
+                f"has expired only in {self.source}; start again with an empty target"
+            )
 
     def _copy_keys_again(self, keys: list[str], target_id: str) -> None:
         """Undo the writes that a killed process had sent, and that have committed after those of a later run."""

@@ -8,8 +8,11 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import grpc
 import pytest
 from conftest import REPOSITORY, TIMEOUT_SECONDS, Cluster
+from test_retries import Failure
+from test_write_outcomes import hold_first_write
 
 import veclog
 
@@ -101,3 +104,38 @@ def test_second_run_resumes_and_undoes_a_late_write_of_the_first(
 
     with pytest.raises(ValueError, match="belongs to the target with ID"):
         Reembedding(client, collection, collection, embed_rows, tmp_path, part_count=1).follow_source()
+
+
+def copy_changes(client: veclog.Client, source: str, target: str, directory: Path) -> None:
+    job = Reembedding(client, source, target, embed_rows, directory, part_count=1)
+    job.request_finish()
+    job.follow_source()
+
+
+def test_write_of_a_killed_run_cannot_commit_after_the_next_run(
+    cluster: Cluster, client: veclog.Client, collection: str, target: str, tmp_path: Path
+) -> None:
+    client.insert(collection, ["a"], [[0, 0]], [{"image": 0}])
+    # The first client stays open, because a killed one cannot close its producer.
+    with hold_first_write(cluster) as (address, release_attempt, failures), veclog.Client(address) as killed:
+        failures[0] = Failure(grpc.StatusCode.INTERNAL)
+        with pytest.raises(veclog.VeclogError):
+            copy_changes(killed, collection, target, tmp_path)
+        client.delete(collection, ["a"])
+        copy_changes(client, collection, target, tmp_path)
+        release_attempt()
+    assert client.count(target, consistency="strong").row_count == 0
+
+
+@pytest.mark.parametrize(("version", "is_deleted"), [(1, False), (None, False), (1, True)])
+def test_higher_version_in_the_target_fails_the_run(
+    client: veclog.Client, collection: str, target: str, tmp_path: Path, version: int | None, is_deleted: bool
+) -> None:
+    # This tombstone stands for one that has expired only in the source.
+    client.delete(target, ["a"], versions=[9])
+    client.insert(collection, ["a"], [[0, 0]], [{"image": 0}], versions=[version])
+    if is_deleted:
+        client.delete(collection, ["a"])
+    with pytest.raises(ValueError, match="has version 9"):
+        copy_changes(client, collection, target, tmp_path)
+    assert client.count(target).row_count == 0
