@@ -27,6 +27,7 @@ We wanted one identity, and needed three, because the metadata, the logs and the
 | A manifest against the store, at the start of each epoch | None | No later copy, no segment past the checkpoint, and the newest copy's segments are present or replaced |
 | A manifest copy of the same version with other segments | Taken as corrupt | A conflict |
 | Garbage collection | Manifest alone | Stops at a later copy, and keeps what overlaps a missing segment |
+| The document of a snapshot that the catalog lacks | Taken as deleted | Kept if it has a manifest that the metadata lacks |
 | An adopted seal, or one that an upload finds, against the log | Position | The sum of the row hashes, and the confirmed head |
 | `recover`: the store against the logs | The longer one | Row by row. The log's other rows follow those of the store |
 | A query node's cached segments | Checksum | Unchanged |
@@ -67,5 +68,5 @@ A cursor of 256 shards grows from 370 to 727 characters. We did not time the res
 - A branch ID has 22 bits, so one rollback in four million goes unnoticed in a log group. A position has no known branch after 128 later changes of its leader's process, or if it was written below feature version 6; only the head is then compared.
 - Only a flush node compares the logs with the store. Writes are acknowledged until it has done so. They stay in the log, and `recover` keeps them, but a rebuild of the metadata before it hides those at positions that the store has.
 - If compaction has dropped the last rows that both histories share, `recover` cannot tell them from new ones, and applies them again.
-- If the meta disks and all log disks are old, a snapshot that was created since is unknown, and its document is deleted like that of a deleted snapshot.
+- If the meta disks and all log disks are old, a snapshot that was created since is unknown. Its document stays only until `recover` replaces the collection, and not at all if no manifest had changed before it.
 - A mirror that is killed loses the last second of its cursors. A rollback of its source into that second goes unnoticed.

@@ -220,3 +220,29 @@ func TestMirrorFollowsNoRollbackSilently(t *testing.T) {
 	require.NoError(t, startMirror(t, source, arguments...).waitForExit())
 	waitForRowCount(t, target, 6)
 }
+
+func TestSnapshotThatOldVolumesLackStaysInTheStore(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleShardCluster(t)
+	createSnapshot := func(name string) {
+		insertNamedRows(t, cluster.Client, "photos", name, 1)
+		runOnFirstGateway(t, cluster, "snapshot", "create", "photos", name)
+	}
+	hasDocument := func(name string) bool {
+		paths, err := filepath.Glob(strings.TrimPrefix(cluster.GetObjectStoreURL(), "file://") + "/snapshots/photos." + name + ".*")
+		require.NoError(t, err)
+		return len(paths) > 0
+	}
+	// A pass visits the documents in the order of their names.
+	createSnapshot("second")
+	cluster.KillNodes()
+	restoreVolumes := copyVolumes(t, cluster)
+	cluster.StartNodes()
+	createSnapshot("first")
+	cluster.KillNodes()
+	restoreVolumes()
+	cluster.StartNodes()
+	runOnFirstGateway(t, cluster, "snapshot", "delete", "photos", "second")
+	harness.WaitUntil(t, "the deleted snapshot has left the store", func() bool { return !hasDocument("second") })
+	require.True(t, hasDocument("first"))
+}

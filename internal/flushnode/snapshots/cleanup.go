@@ -36,22 +36,48 @@ func (m *Manager) DeleteUnusedDocuments(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	laterIDs := map[uint64]bool{}
 	for _, key := range keys {
-		if isUnused(key, catalog.CollectionSnapshots) {
-			if err := m.Store.Delete(ctx, key.String()); err != nil {
-				return err
-			}
+		if !isUnused(key, catalog.CollectionSnapshots) {
+			continue
+		}
+		if isLater, err := m.isLaterThanMetadata(ctx, catalog, key); err != nil {
+			return err
+		} else if isLater {
+			laterIDs[key.ID] = true
+		} else if err := m.Store.Delete(ctx, key.String()); err != nil {
+			return err
 		}
 	}
 	for _, prefix := range prefixes {
 		id, _ := strconv.ParseUint(path.Base(prefix), 16, 64)
-		if prefix == manifest.GetSnapshotSegmentsPrefix(id) && catalog.CollectionSnapshots[id] == nil {
+		if prefix == manifest.GetSnapshotSegmentsPrefix(id) && catalog.CollectionSnapshots[id] == nil && !laterIDs[id] {
 			if err := m.Store.DeleteAll(ctx, prefix); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// isLaterThanMetadata reports whether a snapshot has a manifest that the metadata lacks. Such a snapshot was not deleted:
+// the meta disks are copies from before its creation.
+func (m *Manager) isLaterThanMetadata(ctx context.Context, catalog *metastore.CatalogState, key bucket.SnapshotKey) (bool, error) {
+	snapshot, err := bucket.ReadSnapshot(ctx, m.Store, key)
+	if bucket.IsMissingOrCorrupt(err) {
+		return false, nil
+	}
+	collectionID := snapshot.Settings.GetSchema().GetId()
+	if err != nil || catalog.Collections[collectionID] == nil {
+		return false, err
+	}
+	committed, err := m.Metadata.ListManifests(ctx, collectionID)
+	for index, pinned := range snapshot.Manifests {
+		if pinned.Version > committed[uint32(index)].Version {
+			return true, err
+		}
+	}
+	return false, err
 }
 
 // DeleteDroppedCollection deletes what no snapshot needs of a collection that has a tombstone in catalog. No snapshot
