@@ -134,17 +134,15 @@ func selectBounds(name string, bounds []string) *Selector {
 // combineSelectors merges the lookups of one column where a single lookup is equivalent. The two limits of a range thus become one lookup,
 // whose cost does not depend on the rows beyond either limit.
 func combineSelectors(operation Operation, left, right *Selector) *Selector {
-	operands, isSelected := slices.Clone(left.listOperands(operation)), isInEither
-	if operation == OperationAnd {
-		isSelected = isInBoth
-	}
+	operands := slices.Clone(left.listOperands(operation))
 	for _, operand := range right.listOperands(operation) {
-		index := slices.IndexFunc(operands, func(other *Selector) bool {
-			return other.Operation == OperationLookup && other.Column == operand.Column && len(other.Bounds)+len(operand.Bounds) <= maxMergedBoundCount
-		})
-		if index >= 0 && operand.Operation == OperationLookup && (operation == OperationOr || operand.Column.IsSingleValued()) {
-			operands[index] = &Selector{Column: operand.Column, Bounds: combineBounds(operands[index].Bounds, operand.Bounds, isSelected)}
-		} else {
+		isMerged := false
+		for index := 0; index < len(operands) && !isMerged; index++ {
+			if merged := mergeOperands(operation, operands[index], operand); merged != nil {
+				operands[index], isMerged = merged, true
+			}
+		}
+		if !isMerged {
 			operands = append(operands, operand)
 		}
 	}
@@ -152,6 +150,30 @@ func combineSelectors(operation Operation, left, right *Selector) *Selector {
 		return operands[0]
 	}
 	return &Selector{Operation: operation, Operands: operands}
+}
+
+// mergeOperands returns one lookup or difference that equals the combination of left and right, or nil.
+func mergeOperands(operation Operation, left, right *Selector) *Selector {
+	switch {
+	case left.Operation != right.Operation:
+	case left.Operation == OperationLookup && left.Column == right.Column && len(left.Bounds)+len(right.Bounds) <= maxMergedBoundCount:
+		if operation == OperationOr {
+			return &Selector{Column: left.Column, Bounds: combineBounds(left.Bounds, right.Bounds, isInEither)}
+		}
+		if left.Column.IsSingleValued() {
+			return &Selector{Column: left.Column, Bounds: combineBounds(left.Bounds, right.Bounds, isInBoth)}
+		}
+	case left.Operation == OperationDifference && operation == OperationAnd:
+		// A list of excluded keywords subtracts each from all lists. Subtracting their union reads those lists only once.
+		base, otherBase := left.Operands[0], right.Operands[0]
+		if base.Column != otherBase.Column || !slices.Equal(base.Bounds, otherBase.Bounds) {
+			return nil
+		}
+		if excluded := mergeOperands(OperationOr, left.Operands[1], right.Operands[1]); excluded != nil {
+			return newDifference(base, excluded)
+		}
+	}
+	return nil
 }
 
 func (s *Selector) listOperands(operation Operation) []*Selector {
