@@ -259,8 +259,8 @@ func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 	}
 }
 
-// ErrTextIndexRebuilt means that a query node no longer has the words of the analyzer.Version with which a read has split its text.
-var ErrTextIndexRebuilt error = apierror.New(codes.Unavailable, "the text index was rebuilt during the call")
+// ErrTextIndexRebuilt means that a query node no longer has the text index that a read names, or not with the words of its analyzer.Version.
+var ErrTextIndexRebuilt error = apierror.New(codes.Unavailable, "the text index was rebuilt, replaced or dropped, and this gateway has not yet seen that")
 
 // handleResult returns an error only if the whole read must fail.
 func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[Response]) error {

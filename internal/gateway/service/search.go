@@ -185,7 +185,7 @@ func (r *reader) validateSearch(ctx context.Context, route *fanout.ReadRoute, re
 	return validSearch{SearchRequest: request, earlierPages: earlierPages, text: text}, cmp.Or(
 		validateHitRange(request), validateQueryVector(route, request), bindFilter(ctx, &request.Filter, route.Attributes), validateTargetRecall(request.TargetRecall),
 		validateGrouping(request, route.Attributes), validateOutputAttributes(request, route.Attributes), r.validateReranking(ctx, route, request),
-		tokenErr, r.validateOffset(route, request), textErr)
+		tokenErr, r.validateOffset(ctx, route, request), textErr)
 }
 
 func validateHitRange(request *veclogv1.SearchRequest) error {
@@ -210,12 +210,16 @@ func isPagedByOffsetAlone(request *veclogv1.SearchRequest) bool {
 }
 
 // validateOffset refuses a request that does not determine which hits to skip. See pageToken.
-func (r *reader) validateOffset(route *fanout.ReadRoute, request *veclogv1.SearchRequest) error {
-	if isPagedByOffsetAlone(request) && !request.Exact && !isByTextAlone(request) && r.hasIndex(route) {
-		return apierror.NewInvalid("offset: value is %d, and collection %q has an index, so send the next_page_token of the previous page as page_token, or set exact",
-			request.Offset, route.Schema.Name)
+// It first confirms that the cached catalog is current, because the index may have been dropped.
+func (r *reader) validateOffset(ctx context.Context, route *fanout.ReadRoute, request *veclogv1.SearchRequest) error {
+	if !isPagedByOffsetAlone(request) || request.Exact || isByTextAlone(request) || !r.hasIndex(route) {
+		return nil
 	}
-	return nil
+	if _, err := r.Collections.SyncCatalog(ctx); err != nil || !r.hasIndex(route) {
+		return err
+	}
+	return apierror.NewInvalid("offset: value is %d, and collection %q has an index, so send the next_page_token of the previous page as page_token, or set exact",
+		request.Offset, route.Schema.Name)
 }
 
 func validateQueryVector(route *fanout.ReadRoute, request *veclogv1.SearchRequest) error {
