@@ -199,7 +199,7 @@ func (g *gateway) handleFailure(w *write, code logpb.Code) {
 		g.finishWrite(w)
 	default:
 		isLate, isOld := w.isFinished && w.Sequence != 0, g.Now-w.startTime >= limits.MaxRetryAge
-		harness.CheckCondition(code == logpb.Code_CODE_EXPIRED && (isLate || isOld), "write %d to shard %d fails with %s", w.id, w.shard.index, code)
+		harness.CheckCondition(code == logpb.Code_CODE_EXPIRED && (isLate || isOld || g.mayPrecedeReplacement(w)), "write %d to shard %d fails with %s", w.id, w.shard.index, code)
 		g.RecordBranchIf(isLate, branchExpiredAttempt)
 		g.RecordBranchIf(isOld, branchOldAttempt)
 		g.finishWrite(w)

@@ -58,3 +58,13 @@ func (c *cluster) checkFences(w *write) {
 		}
 	}
 }
+
+// mayPrecedeReplacement reports whether the log may refuse w as older than a mirror that has replaced the rows. Log time stands
+// still during an outage, so that can apply to any retried write of a client once a mirror's fence has followed another fence.
+func (c *cluster) mayPrecedeReplacement(w *write) bool {
+	if c.fences == nil || w.Producer.IsMirror() || w.Kind != record.RowWrite || c.Now == w.startTime {
+		return false
+	}
+	firstClosing := slices.IndexFunc(c.fences.issued, func(fence record.Fence) bool { return fence.Epoch != 0 && !fence.Writer.IsMirror() })
+	return firstClosing > 0 && slices.ContainsFunc(c.fences.issued[firstClosing:], func(fence record.Fence) bool { return fence.Writer.IsMirror() })
+}
