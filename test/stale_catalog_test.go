@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 
@@ -31,7 +32,27 @@ func TestGatewayWithoutMetaNodesGivesNoOutdatedCatalogAnswer(t *testing.T) {
 	setAlias(t, connected, "switched", "known")
 	setAlias(t, connected, "deleted", "known")
 
+	createSmallCollection(t, connected, "indexed", 1)
+	createTextIndex := func() {
+		_, err := connected.CreateTextIndex(ctx, "indexed", client.TextIndexOptions{Attributes: []string{"title"}})
+		require.NoError(t, err)
+	}
+	createTextIndex()
+	_, indexErr := connected.CreateIndex(ctx, "indexed", client.IndexOptions{})
+	require.NoError(t, indexErr)
+	textCount := &veclogv1.CountRequest{Collection: "indexed", Text: "photo"}
+	harness.WaitUntil(t, "gateway-0 has the ready text index", func() bool {
+		index, err := partitioned.DescribeTextIndex(ctx, &veclogv1.DescribeTextIndexRequest{Collection: "indexed"})
+		return err == nil && index.State == "ready"
+	})
+
 	c.PartitionNodes("gateway-0", "meta")
+	require.NoError(t, errors.Join(connected.DropIndex(ctx, "indexed"), connected.DropTextIndex(ctx, "indexed")))
+	createTextIndex()
+	harness.WaitUntil(t, "the query nodes have dropped the first text index", func() bool {
+		_, err := partitioned.Count(ctx, textCount)
+		return err != nil
+	})
 	createSmallCollection(t, connected, "new", 1)
 	setAlias(t, connected, "switched", "new")
 	require.NoError(t, connected.DeleteAlias(ctx, "deleted"))
@@ -60,6 +81,10 @@ func TestGatewayWithoutMetaNodesGivesNoOutdatedCatalogAnswer(t *testing.T) {
 		},
 		"describe a new index": func(ctx context.Context) (any, error) {
 			return partitioned.DescribeIndex(ctx, &veclogv1.DescribeIndexRequest{Collection: "known"})
+		},
+		"text of a replaced text index": func(ctx context.Context) (any, error) { return partitioned.Count(ctx, textCount) },
+		"offset after a drop of the index": func(ctx context.Context) (any, error) {
+			return partitioned.Search(ctx, &veclogv1.SearchRequest{Collection: "indexed", Vector: []float32{1}, Offset: 1})
 		},
 		"list collections": func(ctx context.Context) (any, error) {
 			return partitioned.ListCollections(ctx, &veclogv1.ListCollectionsRequest{})

@@ -31,10 +31,8 @@ func parseTextQuery(indexes *collectionIndexSet, request *querypb.TextQuery) (*t
 	}
 	column, err := indexes.terms.FindTextColumn(request.IndexId, analyzer.Version(request.AnalyzerVersion))
 	switch {
-	case errors.Is(err, termindex.ErrTextIndexDropped):
-		// With any other code, the gateway would repeat the read until its deadline.
-		return nil, status.Errorf(codes.InvalidArgument, "text: %v", err)
-	case errors.Is(err, termindex.ErrTextIndexRebuilt):
+	case errors.Is(err, termindex.ErrTextIndexDropped), errors.Is(err, termindex.ErrTextIndexRebuilt):
+		// The gateway's catalog is outdated, so no replica would answer, but the caller's request may be valid.
 		return nil, status.Error(codes.NotFound, err.Error())
 	case err != nil:
 		return nil, status.Error(codes.Unavailable, err.Error())

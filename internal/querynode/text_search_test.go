@@ -113,7 +113,7 @@ func TestOnlyATextIndexThatTheNodeHasNotSeenYetIsWorthARetry(t *testing.T) {
 	droppedID := f.createTextIndex()
 	require.NoError(t, f.meta.Catalog.DropTextIndex(t.Context(), f.schema.Id))
 	currentID := f.createTextIndex()
-	for indexID, expected := range map[uint64]codes.Code{droppedID: codes.InvalidArgument, currentID: codes.OK, currentID + 1: codes.Unavailable} {
+	for indexID, expected := range map[uint64]codes.Code{droppedID: codes.NotFound, currentID: codes.OK, currentID + 1: codes.Unavailable} {
 		_, err := f.node.Count(t.Context(), &querypb.CountRequest{Selection: f.selectHeads(testTimeout), Text: &querypb.TextQuery{IndexId: indexID, AnalyzerVersion: uint32(testSettings.Version), Words: []string{"photo"}}})
 		require.Equal(t, expected, status.Code(err), err)
 	}
