@@ -1,6 +1,8 @@
 package termindex
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/search/facet"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 	"github.com/gunnarsen-visual/veclog/internal/search/textquery"
 )
@@ -55,4 +58,33 @@ func TestLookupReturnsNoCorruptPosition(t *testing.T) {
 		matches.Release()
 	}
 	f.requireIndexed("attributes.isSafe")
+}
+
+// An abort leaves the counter's lists half opened. Another read can then drop the corrupt file, after which a second attempt to open them succeeds.
+func TestValueCounterDoesNothingAfterAnAbort(t *testing.T) {
+	const keyCount = 4000
+	f := newFixture(t, 1, func(n *Node) { n.memtableRowCount = keyCount / 4 })
+	f.requireIndexed(`attributes.tags == "" || "a" in attributes.tags`)
+	for index := range keyCount {
+		f.writeRows(f.shards[0], f.newRow(fmt.Sprint(index), map[string]any{"tags": []string{"a", fmt.Sprint(index)}}))
+	}
+	f.auditSegments()
+	r := f.beginRead(nil)
+	rows, _ := r.evaluateFilter(t, f.compileFilter(`"a" in attributes.tags`))
+	listFiles := f.getColumn("tags", termquery.KindElements).acquireState()
+	corrupted := listFiles.segments[len(listFiles.segments)-1]
+	file, err := os.OpenFile(filepath.Join(f.directory, corrupted.name), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(bytes.Repeat([]byte{0xa5}, len(corrupted.GetBytes())), 0)
+	require.NoError(t, errors.Join(err, file.Close()))
+	listFiles.release()
+
+	counter := f.collection.NewValueCounter("tags", r.applied)
+	defer counter.Release()
+	counter.CountRows(rows[:1], nil)
+	require.ErrorIs(t, counter.matches.GetError(), ErrCorrupt)
+	columnCount := len(counter.matches.columns)
+	counter.CountRows(rows[1:], nil)
+	require.Len(t, counter.matches.columns, columnCount)
+	require.ErrorIs(t, counter.ReadSources(func() bool { return true }, func([]facet.Source) { t.Error("the sources were read") }), ErrCorrupt)
 }

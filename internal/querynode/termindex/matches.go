@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/pagefault"
@@ -30,6 +31,8 @@ type Matches struct {
 	// shares has the estimated share of the rows that each lookup of the selector selects, together with the others of its column.
 	shares       []lookupShare
 	maxByteCount int64
+
+	isAborted atomic.Bool
 
 	mutex sync.Mutex
 	masks []*Mask
@@ -129,9 +132,14 @@ func (m *Matches) iterateSegments(yield func(*segment) bool) {
 }
 
 // guardReads ends read at corrupt bytes or an unreadable page, and leaves the report to GetError.
+// It skips all later reads, because that one may have left their state incomplete.
 func (m *Matches) guardReads(read func()) {
+	if m.isAborted.Load() {
+		return
+	}
 	if fault := pagefault.Catch(read); fault != nil {
 		markFaultedSegment(m.iterateSegments, fault)
+		m.isAborted.Store(true)
 	}
 }
 
