@@ -9,4 +9,4 @@ A log node that lagged can still accept the old disk, and then has the copy with
 
 **Cost.** One commit by each log node for each save of its copy, which delays the save by at most 250 ms. It needs feature version 6.
 
-**Test.** `TestLogNodesRefuseAnOldMetaDiskWhoseRevisionHasCaughtUp`.
+**Tests.** `TestLogNodesRefuseAnOldMetaDiskWhoseRevisionHasCaughtUp` and `TestRebuildTakesTheCopyThatLacksNoChange`.
