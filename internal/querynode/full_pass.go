@@ -34,7 +34,7 @@ type fullPassLimiter struct {
 	maxWaiterCount int64
 
 	mutex sync.Mutex
-	// waitStartTimes has the time.Time of each read that waits for a slot and for no index, the oldest first.
+	// waitStartTimes has the time.Time of each read that waits for a slot, the oldest first.
 	waitStartTimes list.List
 }
 
@@ -96,6 +96,13 @@ func (l *fullPassLimiter) waitForSlot(ctx context.Context, indexes *collectionIn
 	if l.waiterCount.Add(1) > l.maxWaiterCount {
 		return false, errTooManyFullPasses
 	}
+	waiter, longestWait := l.addWaiter()
+	defer l.removeWaiter(waiter)
+	// This is the scheduler's rule for costly jobs, which cannot see this queue. It applies during a build too, because the
+	// gateway's gate would take hundreds of waiting searches for an overload, and refuse those with other filters.
+	if isRefusable && longestWait > scheduler.MaxCostlyWait && len(indexes.fullPassSlot) > 0 {
+		return false, errCostlySearchRefused
+	}
 	waitContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if waitsForBuild {
@@ -103,13 +110,6 @@ func (l *fullPassLimiter) waitForSlot(ctx context.Context, indexes *collectionIn
 			_ = indexes.terms.WaitForBuild(waitContext, filter.getSelector()) // It fails only once waitContext has ended.
 			cancel()
 		}()
-	} else {
-		waiter, longestWait := l.addWaiter()
-		defer l.removeWaiter(waiter)
-		// This is the scheduler's rule for costly jobs, which cannot see this queue.
-		if isRefusable && longestWait > scheduler.MaxCostlyWait && len(indexes.fullPassSlot) > 0 {
-			return false, errCostlySearchRefused
-		}
 	}
 	select {
 	case indexes.fullPassSlot <- struct{}{}:

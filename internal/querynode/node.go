@@ -166,10 +166,12 @@ func newSpace(schema *metapb.Collection) vector.Space {
 type queryNode struct {
 	querypb.UnimplementedQueryServer
 	*dependencies
-	name          string
-	config        Config
-	uptime        *clock.Uptime
-	cores         *scheduler.Scheduler
+	name   string
+	config Config
+	uptime *clock.Uptime
+	cores  *scheduler.Scheduler
+	// buildJob lasts as long as the node. A job for each turn would start with no run time, and so precede every read.
+	buildJob      *scheduler.Job
 	searches      *searchQueue
 	fullPasses    *fullPassLimiter
 	vectorIndexes *liveindex.Node
@@ -193,17 +195,19 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	// Some processors stay free, so that reads do not delay the consumption of the log.
 	n.cores = scheduler.New(processors.GetComputeWorkerCount())
 	n.cores.Faults = shared.faults
+	n.buildJob = startBuildJob(n.cores)
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
 	n.fullPasses = newFullPassLimiter(n.cores.GetCoreCount(), config.MaxPendingReads)
 	n.vectorIndexes = liveindex.NewNode(liveindex.Config{
 		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, Logger: shared.logger, Metrics: factory,
-		NodeName: name, Faults: shared.faults, Panics: shared.panics, AcquireSearchCore: n.acquireBuildCore,
+		NodeName: name, Faults: shared.faults, Panics: shared.panics, AcquireSearchCore: n.acquireUrgentCore, AcquireSpareCore: n.acquireSpareCore,
 		HasReadBacklog: func() bool { return n.pendingReadCount.Load() > 2*int64(processors.GetComputeWorkerCount()) },
 		GetMemoryLimit: shared.memory.getListLimit, IdleSearcherLimit: shared.memory.idleSearcherLimit, TrainingRowCount: config.IndexTrainingRowCount,
 	})
 	n.termIndexes = termindex.NewNode(termindex.Config{
 		Logger: shared.logger, Metrics: factory, Faults: shared.faults, MemoryLimit: shared.memory.termLimit, MapFile: shared.cache.MapFile,
-		BuildWorkerCount: (processors.GetComputeWorkerCount() + 1) / 2, AcquireCore: n.acquireBuildCore, UpdateIndex: shared.manifests.UpdateIndex,
+		BuildWorkerCount: (processors.GetComputeWorkerCount() + 1) / 2, UpdateIndex: shared.manifests.UpdateIndex,
+		AcquireCore: n.acquireUrgentCore, AcquireSpareCore: n.acquireSpareCore,
 		CanShareColumns: func() bool { return shared.getFeatureVersion() >= feature.Version5 }, ReadBranches: shared.readBranches,
 	})
 	n.releaseSlots = make(chan struct{}, maxPendingReleases)
@@ -213,8 +217,24 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	return n
 }
 
-// acquireBuildCore starts a job for each turn, so that a build stays in the scheduler's first level.
-func (n *queryNode) acquireBuildCore(ctx context.Context) (release func(), err error) {
+func startBuildJob(cores *scheduler.Scheduler) *scheduler.Job {
+	job := cores.StartJob(context.Background(), scheduler.Class{Kind: kindRowRead})
+	job.DeclareCostly()
+	return job
+}
+
+// acquireSpareCore serves the work that grows with the stored rows. That has the share of one class of costly reads,
+// so it yields to cheap reads, and still ends under a constant overload.
+func (n *queryNode) acquireSpareCore(ctx context.Context) (release func(), err error) {
+	core, err := n.buildJob.AcquireCore(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return core.Release, nil
+}
+
+// acquireUrgentCore starts a job for each turn, so that the work stays in the scheduler's first level.
+func (n *queryNode) acquireUrgentCore(ctx context.Context) (release func(), err error) {
 	job := n.cores.StartJob(ctx, scheduler.Class{})
 	core, err := job.AcquireCore(ctx)
 	if err != nil {

@@ -119,7 +119,16 @@ func (q *searchQuery) getClass(shards []*servedShard) scheduler.Class {
 
 // startSearchJob returns a job that serves only query. The caller must call its Finish.
 func (n *queryNode) startSearchJob(ctx context.Context, shards []*servedShard, query *searchQuery) *scheduler.Job {
-	job := n.cores.StartJob(ctx, query.getClass(shards))
+	class, selector := query.getClass(shards), query.filter.getSelector()
+	// Without terms, a filter is evaluated on thousands of rows. In the class of the other filters, such searches would delay them all.
+	lacksTerms := selector != nil && query.terms.AwaitsBuild(selector, minFullPassRowCount)
+	if lacksTerms {
+		class.Kind |= kindRowRead
+	}
+	job := n.cores.StartJob(ctx, class)
 	job.IsRefusable = query.isRefusable
+	if lacksTerms {
+		job.DeclareCostly()
+	}
 	return job
 }

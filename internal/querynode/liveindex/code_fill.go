@@ -44,6 +44,9 @@ func (g *codebookLists) fillColumn(column *codedColumn, maxWorkerCount int) {
 	}
 	workers := g.collection.getSearchCoreWorkers()
 	workers.Count = min(workers.Count, maxWorkerCount)
+	if maxWorkerCount < urgentWorkerCount {
+		workers.Acquire = g.collection.AcquireSpareCore
+	}
 	for index, set := range *g.writtenLayers.Load() {
 		bounds := []int{0}
 		if index > 0 {

@@ -27,7 +27,8 @@ import (
 func (f *listFixture) indexTerms(compiled ...*filter.Filter) {
 	node := termindex.NewNode(termindex.Config{
 		Logger: slog.New(slog.DiscardHandler), Metrics: promauto.With(nil), MemoryLimit: 1 << 30, BuildWorkerCount: 1,
-		AcquireCore: func(context.Context) (func(), error) { return func() {}, nil }, CanShareColumns: func() bool { return false },
+		AcquireSpareCore: func(context.Context) (func(), error) { return func() {}, nil },
+		AcquireCore:      func(context.Context) (func(), error) { return func() {}, nil }, CanShareColumns: func() bool { return false },
 		MapFile: func(file *os.File, _ int64) ([]byte, func(), error) {
 			data, err := os.ReadFile(file.Name())
 			return data, func() {}, err

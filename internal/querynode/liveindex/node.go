@@ -45,6 +45,8 @@ type Config struct {
 	HasReadBacklog func() bool
 	// AcquireSearchCore waits for one of the cores that reads share. A time slice has the priority of a cheap read.
 	AcquireSearchCore func(context.Context) (release func(), err error)
+	// AcquireSpareCore is AcquireSearchCore with the priority of a costly read.
+	AcquireSpareCore func(context.Context) (release func(), err error)
 }
 
 // Node is the state that the indexes of all collections share.

@@ -37,6 +37,16 @@ func (j *Job) DeclareCostly() {
 	j.isCostly = true
 }
 
+// isRefusedAtStart applies the rule of admitIfCostly to a job that was declared costly. That discards no work.
+func (j *Job) isRefusedAtStart() bool {
+	if !j.isCostly || !j.IsRefusable {
+		return false
+	}
+	j.scheduler.mutex.Lock()
+	defer j.scheduler.mutex.Unlock()
+	return j.hasCostlyBacklogLocked(time.Now())
+}
+
 // admitIfCostly is called at the end of a time slice. It reports whether the job may continue.
 func (c *Core) admitIfCostly() bool {
 	job, now := c.job, time.Now()

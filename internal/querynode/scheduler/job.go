@@ -125,6 +125,9 @@ func (j *Job) AcquireCore(ctx context.Context) (*Core, error) {
 // A panic of work continues on the caller's goroutine.
 func (j *Job) Run(work func(*Core)) error {
 	j.hasRun = true
+	if j.isRefusedAtStart() {
+		return ErrOverloaded
+	}
 	var caught *panics.Error
 	err := j.runOrRepeat(func(core *Core) {
 		if caught == nil {

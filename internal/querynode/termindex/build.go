@@ -68,6 +68,8 @@ func (c *column) buildGaps() (hasWorked bool, _ error) {
 		}
 		positionCount += gap.End - gap.Start
 	}
+	c.builtPositionCount.Store(positionCount)
+	defer c.builtPositionCount.Store(0)
 	var workers errgroup.Group
 	for range min(uint64(node.BuildWorkerCount), positionCount/minPartPositionCount+1) {
 		workers.Go(b.buildFiles)
@@ -88,8 +90,9 @@ func (b *build) takeGap() (gap Range, exists bool) {
 // buildFiles acquires a slot for each file, so that the builds of several columns and collections advance together.
 func (b *build) buildFiles() (err error) {
 	var size tableSize
+	collection := b.column.collection
 	for gap, exists := b.takeGap(); exists && err == nil; {
-		err = b.column.collection.runWorker(b.column.collection.node.buildSlots, func(w *worker) error {
+		err = collection.runWorker(collection.node.buildSlots, collection.node.AcquireSpareCore, func(w *worker) error {
 			table := newTermTable(b.column.key, false)
 			table.reserveLike(&size)
 			var readErr error

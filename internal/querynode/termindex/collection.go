@@ -139,6 +139,14 @@ func (c *Collection) IsBuilding() bool {
 	return slices.ContainsFunc(c.getColumns(), func(target *column) bool { return target.isBuilding.Load() })
 }
 
+// AwaitsBuild reports whether an attribute of selector is in a build of more than minPositionCount positions.
+func (c *Collection) AwaitsBuild(selector *termquery.Selector, minPositionCount uint64) bool {
+	isLargeBuild := func(target *column) bool { return target != nil && target.builtPositionCount.Load() > minPositionCount }
+	columns := c.columns.Load()
+	return slices.ContainsFunc(columns.all, isLargeBuild) &&
+		slices.ContainsFunc(selector.AppendColumns(nil), func(key termquery.Column) bool { return isLargeBuild(columns.byKey[key]) })
+}
+
 // GetError returns why filters need full passes that no build will end, or nil.
 func (c *Collection) GetError() error {
 	for _, target := range c.getColumns() {

@@ -244,7 +244,7 @@ func TestBuildDiscardsRowsThatChangeAfterTheirVerification(t *testing.T) {
 			var stored, attributes []byte
 			f := newFixture(t, 1, func(n *Node) {
 				// The build first waits for a core in the middle of its run of rows.
-				n.AcquireCore = func(context.Context) (func(), error) {
+				n.AcquireSpareCore = func(context.Context) (func(), error) {
 					copy(stored, corruptFile(stored, attributes))
 					return func() {}, nil
 				}
@@ -389,4 +389,26 @@ func TestRowsAreAppliedWhileALookupHoldsTheColumn(t *testing.T) {
 	isComplete, err := f.checkCurrentLookup(colorFilter)
 	require.NoError(t, err)
 	require.True(t, isComplete, "the lookup has the deferred rows without a build")
+}
+
+func TestOnlyFlushesAndTheirMergesTakeTheCoresOfCheapReads(t *testing.T) {
+	var urgentTurnCount, spareTurnCount atomic.Int64
+	countTurns := func(count *atomic.Int64) acquireFunc {
+		return func(context.Context) (func(), error) {
+			count.Add(1)
+			return func() {}, nil
+		}
+	}
+	f := newFixture(t, 1, func(n *Node) {
+		n.AcquireCore, n.AcquireSpareCore, n.memtableRowCount = countTurns(&urgentTurnCount), countTurns(&spareTurnCount), 1000
+	})
+	f.writeColors(0, 2000, "red")
+	f.requireIndexed("attributes.id < 5")
+	require.Zero(t, urgentTurnCount.Load())
+	require.Positive(t, spareTurnCount.Swap(0))
+
+	f.writeColors(2000, 4000, "red")
+	f.getColumn("id", termquery.KindValues).addDeferredRows()
+	<-f.getColumn("id", termquery.KindValues).flushes.request()
+	require.Positive(t, urgentTurnCount.Load())
 }

@@ -34,6 +34,8 @@ type column struct {
 	flushes, builds task
 	merges          [sizeClassCount]task
 	isBuilding      atomic.Bool
+	// builtPositionCount is the size of the gaps of the running build.
+	builtPositionCount atomic.Uint64
 	// isRemoved is set before isClosed, for those who do not hold the lock.
 	isRemoved atomic.Bool
 	// skippedRowCount counts the rows that addRecord has left uncovered since it last requested a build.
@@ -211,7 +213,7 @@ func (c *column) flushMemtables() {
 		c.unlock()
 
 		var flushed *segment
-		err := c.collection.runWorker(c.collection.node.flushSlots, func(w *worker) (err error) {
+		err := c.collection.runWorker(c.collection.node.flushSlots, c.collection.node.AcquireCore, func(w *worker) (err error) {
 			flushed, err = c.writeTable(w, table.termTable, ranges, firstValidRows, table.creationTime)
 			return err
 		})

@@ -91,7 +91,8 @@ func mapFile(file *os.File, size int64) (data []byte, unmap func(), err error) {
 func (f *fixture) startNode() {
 	f.node = NewNode(Config{
 		Logger: slog.New(slog.DiscardHandler), Metrics: promauto.With(nil), Faults: &f.faults, MemoryLimit: 1 << 30, BuildWorkerCount: 2, MapFile: mapFile,
-		AcquireCore: func(context.Context) (func(), error) { return func() {}, nil }, CanShareColumns: func() bool { return false },
+		AcquireSpareCore: func(context.Context) (func(), error) { return func() {}, nil },
+		AcquireCore:      func(context.Context) (func(), error) { return func() {}, nil }, CanShareColumns: func() bool { return false },
 	})
 	// The tests call maintainColumns themselves.
 	if f.node.retryDelay, f.node.minMaintenanceInterval = 0, time.Hour; f.configure != nil {

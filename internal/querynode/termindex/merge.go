@@ -64,14 +64,26 @@ func (c *column) mergeNextSegments(sizeClass int) (hasWorked bool, _ error) {
 	}
 	segments := slices.DeleteFunc(slices.Clone(state.segments), func(s attachedSegment) bool { return node.getSizeClass(s.segment) != sizeClass })
 	if inputs := node.chooseMerge(segments); inputs != nil {
-		return true, c.collection.runWorker(node.mergeSlots[sizeClass], func(w *worker) error { return c.mergeSegments(w, inputs, state.generations) })
+		return true, c.collection.runWorker(node.mergeSlots[sizeClass], node.chooseMergeCores(inputs), func(w *worker) error {
+			return c.mergeSegments(w, inputs, state.generations)
+		})
 	}
 	for _, s := range segments {
 		if c.isAuditDue(s) {
-			return true, c.collection.runWorker(node.mergeSlots[sizeClass], func(w *worker) error { return c.auditSegment(w, s, state.generations) })
+			return true, c.collection.runWorker(node.mergeSlots[sizeClass], node.AcquireSpareCore, func(w *worker) error {
+				return c.auditSegment(w, s, state.generations)
+			})
 		}
 	}
 	return false, nil
+}
+
+// chooseMergeCores favors only the merges of flushed memtables, whose files would otherwise accumulate under an overload.
+func (n *Node) chooseMergeCores(inputs []attachedSegment) acquireFunc {
+	if slices.ContainsFunc(inputs, func(s attachedSegment) bool { return s.GetIndexedRowCount() > int64(n.memtableRowCount) }) {
+		return n.AcquireSpareCore
+	}
+	return n.AcquireCore
 }
 
 // getSizeClass separates the two lowest tiers from the others. Each class has its own merges, so the flushed segments do not

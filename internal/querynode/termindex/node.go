@@ -34,8 +34,9 @@ type Config struct {
 	MemoryLimit int64
 	// BuildWorkerCount bounds the cores that index stored rows.
 	BuildWorkerCount int
-	// AcquireCore waits for one of the cores that reads share.
-	AcquireCore func(context.Context) (release func(), err error)
+	// AcquireCore waits for one of the cores that reads share, for the work that must keep pace with the writes. AcquireSpareCore
+	// yields to cheap reads, and serves the work that grows with the stored rows.
+	AcquireCore, AcquireSpareCore func(context.Context) (release func(), err error)
 	// MapFile maps a file for reading, or returns an os.PathError.
 	MapFile func(file *os.File, size int64) (data []byte, unmap func(), err error)
 	// UpdateIndex is metastore.Store.UpdateIndex. It is called only while CanShareColumns returns true.

@@ -17,10 +17,12 @@ const (
 	turnDuration = 2 * time.Millisecond
 )
 
+type acquireFunc = func(context.Context) (release func(), err error)
+
 // worker runs one background job, in turns on the cores that it shares with reads.
 type worker struct {
-	ctx  context.Context
-	node *Node
+	ctx         context.Context
+	acquireCore acquireFunc
 	// release is nil without a core.
 	release   func()
 	turnStart time.Time
@@ -28,12 +30,12 @@ type worker struct {
 }
 
 // runWorker calls job once one of slots is free.
-func (c *Collection) runWorker(slots *semaphore.Weighted, job func(*worker) error) error {
+func (c *Collection) runWorker(slots *semaphore.Weighted, acquireCore acquireFunc, job func(*worker) error) error {
 	if err := slots.Acquire(c.ctx, 1); err != nil {
 		return err
 	}
 	defer slots.Release(1)
-	w := &worker{ctx: c.ctx, node: c.node}
+	w := &worker{ctx: c.ctx, acquireCore: acquireCore}
 	defer w.releaseCore()
 	return job(w)
 }
@@ -50,7 +52,7 @@ func (w *worker) continueTurn() (err error) {
 	if w.release == nil || time.Since(w.turnStart) >= turnDuration {
 		w.releaseCore()
 		if err = w.ctx.Err(); err == nil {
-			w.release, err = w.node.AcquireCore(w.ctx)
+			w.release, err = w.acquireCore(w.ctx)
 		}
 		if w.turnStart = time.Now(); err != nil {
 			return err
