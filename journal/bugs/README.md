@@ -410,3 +410,5 @@ The [journal](../README.md) has the design decisions.
 | [flush-node-on-store-copy](flush-node-on-store-copy.md) | A flush node sealed into a copy of the store | Fixed |
 | [backup-target-as-store](backup-target-as-store.md) | A backup target became a cluster's store | Fixed |
 | [dev-copy-shares-store](dev-copy-shares-store.md) | A copied `dev` directory shared its original's store, and nodes outlived `dev` | Fixed |
+| [facet-after-aborted-read](facet-after-aborted-read.md) | A corrupt term file failed concurrent facet counts | Fixed |
+| [stale-gateway-refuses-valid-search](stale-gateway-refuses-valid-search.md) | A gateway without meta nodes called valid searches invalid | Fixed |

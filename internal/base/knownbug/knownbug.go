@@ -1,4 +1,4 @@
-// Package knownbug marks the assertions of a test that an open bug violates. docs/known-issues.md lists those tests.
+// Package knownbug marks the assertions of a test that an open bug violates. The README's known issues list those tests.
 package knownbug
 
 import (
@@ -19,7 +19,7 @@ func ExpectFailure(t testing.TB, assertPromise func(t require.TestingT)) {
 	group.Go(func() { assertPromise(&recorder) })
 	group.Wait()
 	if len(recorder.messages) == 0 {
-		t.Errorf("the expected failure did not occur: remove ExpectFailure, and the bug from docs/known-issues.md")
+		t.Errorf("the expected failure did not occur: remove ExpectFailure, and the bug from the README's known issues")
 		return
 	}
 	t.Logf("expected failure: %s", recorder.messages[0])
