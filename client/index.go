@@ -25,6 +25,8 @@ type IndexOptions struct {
 	// TargetRecall is the share of the 10 nearest neighbors that a search should return on average, above 0 and
 	// at most 1. Zero selects the default of 0.95.
 	TargetRecall float64
+	// TermColumns is that of another Index. Its attributes are then indexed before a filter uses them.
+	TermColumns string
 }
 
 // Index is the state of a collection's approximate index.
@@ -43,6 +45,10 @@ type Index struct {
 	TrainingRowCount int64 `json:"training_row_count"`
 	// Error is why a query node cannot build its lists, if one reports a failure.
 	Error string `json:"error"`
+	// TermColumns is an opaque list of the attributes that filters have used in the last week. IsBuildingTerms is set while a query
+	// node indexes the stored rows of one of them. A mirror uses both to prepare its target.
+	TermColumns     string `json:"-"`
+	IsBuildingTerms bool   `json:"-"`
 }
 
 // RecallByKind has the zero value for a kind of search without samples. A grouped search may have a filter too.
@@ -65,7 +71,7 @@ type RecallMeasurement struct {
 // CreateIndex adds an approximate index to an empty or a busy collection and returns at once. The index trains by
 // itself. Repeating the call changes only the target recall.
 func (c *Client) CreateIndex(ctx context.Context, collection string, options IndexOptions) (Index, error) {
-	request := &veclogv1.CreateIndexRequest{Collection: collection, TargetRecall: encodeTargetRecall(options.TargetRecall)}
+	request := &veclogv1.CreateIndexRequest{Collection: collection, TargetRecall: encodeTargetRecall(options.TargetRecall), TermColumns: options.TermColumns}
 	response, err := invokeChange(ctx, c, veclogv1.VeclogClient.CreateIndex, request)
 	return decodeIndex(response), err
 }
@@ -90,6 +96,7 @@ func decodeIndex(index *veclogv1.Index) Index {
 	return Index{
 		State: IndexState(index.GetState()), TargetRecall: index.GetTargetRecall(), MeasuredRecall: index.GetMeasuredRecall(),
 		Progress: index.GetProgress(), ListCount: int(index.GetListCount()), TrainingRowCount: int64(index.GetTrainingRowCount()), Error: index.GetError(),
+		TermColumns: index.GetTermColumns(), IsBuildingTerms: index.GetIsBuildingTerms(),
 		RecallByKind: RecallByKind{decodeRecall("unfiltered"), decodeRecall("filtered"), decodeRecall("grouped")},
 	}
 }

@@ -3297,8 +3297,12 @@ type Index struct {
 	RecallByKind map[string]*RecallMeasurement `protobuf:"bytes,7,rep,name=recall_by_kind,json=recallByKind,proto3" json:"recall_by_kind,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The number of live rows at which the index is first trained, or 0 if no query node reports it.
 	TrainingRowCount uint64 `protobuf:"varint,8,opt,name=training_row_count,json=trainingRowCount,proto3" json:"training_row_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An opaque list of the attributes that filters have used in the last week, for a mirror. Absent if there are none.
+	TermColumns *string `protobuf:"bytes,9,opt,name=term_columns,json=termColumns,proto3,oneof" json:"term_columns,omitempty"`
+	// Present while a query node indexes the stored rows of such an attribute.
+	IsBuildingTerms *bool `protobuf:"varint,10,opt,name=is_building_terms,json=isBuildingTerms,proto3,oneof" json:"is_building_terms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -3387,6 +3391,20 @@ func (x *Index) GetTrainingRowCount() uint64 {
 	return 0
 }
 
+func (x *Index) GetTermColumns() string {
+	if x != nil && x.TermColumns != nil {
+		return *x.TermColumns
+	}
+	return ""
+}
+
+func (x *Index) GetIsBuildingTerms() bool {
+	if x != nil && x.IsBuildingTerms != nil {
+		return *x.IsBuildingTerms
+	}
+	return false
+}
+
 // RecallMeasurement describes the recent searches of one kind.
 type RecallMeasurement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3465,7 +3483,9 @@ type CreateIndexRequest struct {
 	// Above 0 and at most 1; default 0.95.
 	TargetRecall *float64 `protobuf:"fixed64,2,opt,name=target_recall,json=targetRecall,proto3,oneof" json:"target_recall,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection has this ID.
-	ExpectedId    string `protobuf:"bytes,3,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	ExpectedId string `protobuf:"bytes,3,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// The term_columns of another Index. Those attributes are then indexed before a filter uses them.
+	TermColumns   string `protobuf:"bytes,4,opt,name=term_columns,json=termColumns,proto3" json:"term_columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3517,6 +3537,13 @@ func (x *CreateIndexRequest) GetTargetRecall() float64 {
 func (x *CreateIndexRequest) GetExpectedId() string {
 	if x != nil {
 		return x.ExpectedId
+	}
+	return ""
+}
+
+func (x *CreateIndexRequest) GetTermColumns() string {
+	if x != nil {
+		return x.TermColumns
 	}
 	return ""
 }
@@ -9478,7 +9505,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x16DropCollectionResponse\"\x12\n" +
 	"\x10BeginCallRequest\",\n" +
 	"\x11BeginCallResponse\x12\x17\n" +
-	"\acall_id\x18\x01 \x01(\tR\x06callId\"\x93\x03\n" +
+	"\acall_id\x18\x01 \x01(\tR\x06callId\"\x93\x04\n" +
 	"\x05Index\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x12'\n" +
@@ -9488,22 +9515,28 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"list_count\x18\x05 \x01(\rR\tlistCount\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12H\n" +
 	"\x0erecall_by_kind\x18\a \x03(\v2\".veclog.v1.Index.RecallByKindEntryR\frecallByKind\x12,\n" +
-	"\x12training_row_count\x18\b \x01(\x04R\x10trainingRowCount\x1a]\n" +
+	"\x12training_row_count\x18\b \x01(\x04R\x10trainingRowCount\x12&\n" +
+	"\fterm_columns\x18\t \x01(\tH\x00R\vtermColumns\x88\x01\x01\x12/\n" +
+	"\x11is_building_terms\x18\n" +
+	" \x01(\bH\x01R\x0fisBuildingTerms\x88\x01\x01\x1a]\n" +
 	"\x11RecallByKindEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.veclog.v1.RecallMeasurementR\x05value:\x028\x01\"\x9b\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.veclog.v1.RecallMeasurementR\x05value:\x028\x01B\x0f\n" +
+	"\r_term_columnsB\x14\n" +
+	"\x12_is_building_terms\"\x9b\x01\n" +
 	"\x11RecallMeasurement\x12\x16\n" +
 	"\x06recall\x18\x01 \x01(\x01R\x06recall\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x12!\n" +
 	"\fsample_count\x18\x03 \x01(\rR\vsampleCount\x12&\n" +
-	"\x0fis_below_target\x18\x04 \x01(\bR\risBelowTarget\"\x91\x01\n" +
+	"\x0fis_below_target\x18\x04 \x01(\bR\risBelowTarget\"\xb4\x01\n" +
 	"\x12CreateIndexRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12(\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01H\x00R\ftargetRecall\x88\x01\x01\x12\x1f\n" +
 	"\vexpected_id\x18\x03 \x01(\tR\n" +
-	"expectedIdB\x10\n" +
+	"expectedId\x12!\n" +
+	"\fterm_columns\x18\x04 \x01(\tR\vtermColumnsB\x10\n" +
 	"\x0e_target_recall\"6\n" +
 	"\x14DescribeIndexRequest\x12\x1e\n" +
 	"\n" +
@@ -10476,6 +10509,7 @@ func file_api_veclogv1_veclog_proto_init() {
 		(*UpdateImportHistoryRequest_Replacement)(nil),
 	}
 	file_api_veclogv1_veclog_proto_msgTypes[43].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[52].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[54].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[69].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[77].OneofWrappers = []any{}

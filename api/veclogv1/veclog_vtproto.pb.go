@@ -1158,6 +1158,14 @@ func (m *Index) CloneVT() *Index {
 		}
 		r.RecallByKind = tmpContainer
 	}
+	if rhs := m.TermColumns; rhs != nil {
+		tmpVal := *rhs
+		r.TermColumns = &tmpVal
+	}
+	if rhs := m.IsBuildingTerms; rhs != nil {
+		tmpVal := *rhs
+		r.IsBuildingTerms = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1196,6 +1204,7 @@ func (m *CreateIndexRequest) CloneVT() *CreateIndexRequest {
 	r := new(CreateIndexRequest)
 	r.Collection = m.Collection
 	r.ExpectedId = m.ExpectedId
+	r.TermColumns = m.TermColumns
 	if rhs := m.TargetRecall; rhs != nil {
 		tmpVal := *rhs
 		r.TargetRecall = &tmpVal
@@ -4651,6 +4660,12 @@ func (this *Index) EqualVT(that *Index) bool {
 	if this.TrainingRowCount != that.TrainingRowCount {
 		return false
 	}
+	if p, q := this.TermColumns, that.TermColumns; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.IsBuildingTerms, that.IsBuildingTerms; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4702,6 +4717,9 @@ func (this *CreateIndexRequest) EqualVT(that *CreateIndexRequest) bool {
 		return false
 	}
 	if this.ExpectedId != that.ExpectedId {
+		return false
+	}
+	if this.TermColumns != that.TermColumns {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -10542,6 +10560,23 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBuildingTerms != nil {
+		i--
+		if *m.IsBuildingTerms {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.TermColumns != nil {
+		i -= len(*m.TermColumns)
+		copy(dAtA[i:], *m.TermColumns)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.TermColumns)))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.TrainingRowCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrainingRowCount))
 		i--
@@ -10698,6 +10733,13 @@ func (m *CreateIndexRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TermColumns) > 0 {
+		i -= len(m.TermColumns)
+		copy(dAtA[i:], m.TermColumns)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TermColumns)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.ExpectedId) > 0 {
 		i -= len(m.ExpectedId)
@@ -17025,6 +17067,13 @@ func (m *Index) SizeVT() (n int) {
 	if m.TrainingRowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrainingRowCount))
 	}
+	if m.TermColumns != nil {
+		l = len(*m.TermColumns)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsBuildingTerms != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -17065,6 +17114,10 @@ func (m *CreateIndexRequest) SizeVT() (n int) {
 		n += 9
 	}
 	l = len(m.ExpectedId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.TermColumns)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -26850,6 +26903,60 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermColumns", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.TermColumns = &s
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBuildingTerms", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IsBuildingTerms = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27088,6 +27195,38 @@ func (m *CreateIndexRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ExpectedId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermColumns", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermColumns = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -48812,6 +48951,64 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermColumns", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			s := stringValue
+			m.TermColumns = &s
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBuildingTerms", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IsBuildingTerms = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -49058,6 +49255,42 @@ func (m *CreateIndexRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.ExpectedId = stringValue
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermColumns", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.TermColumns = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

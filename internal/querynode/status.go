@@ -96,6 +96,19 @@ func (n *queryNode) waitForShards(ctx context.Context, condition func(*servedSha
 func (n *queryNode) GetStatus(_ context.Context, request *querypb.GetStatusRequest) (*querypb.GetStatusResponse, error) {
 	response := &querypb.GetStatusResponse{KernelName: vector.GetKernelName(), TermIndexErrors: map[uint64]string{}}
 	held := n.getAssignment()
+	// The indexes precede the shards, as GetAdoptedUseTimeSum requires.
+	for collectionID, collection := range held {
+		if request.CollectionId == 0 || request.CollectionId == collectionID {
+			if err := collection.indexes.terms.GetError(); err != nil {
+				response.TermIndexErrors[collectionID] = strings.ToValidUTF8(err.Error(), "?")
+			}
+			if indexStatus := collection.indexes.vectors.GetStatus(); indexStatus != nil {
+				indexStatus.TrainingRowCount = uint64(n.config.IndexTrainingRowCount)
+				indexStatus.TermUseTimeSum = new(collection.indexes.terms.GetAdoptedUseTimeSum())
+				response.Indexes = append(response.Indexes, indexStatus)
+			}
+		}
+	}
 	for loader := range held.iterateLoaders() {
 		if request.CollectionId == 0 || request.CollectionId == loader.schema.Id {
 			shardStatus := n.newShardStatus(loader.shard)
@@ -107,20 +120,10 @@ func (n *queryNode) GetStatus(_ context.Context, request *querypb.GetStatusReque
 			if isLoaded {
 				terms := held[loader.schema.Id].indexes.terms
 				shardStatus.TextIndexId = terms.GetBuiltTextIndexID(shardStatus.Shard, shardStatus.Applied)
+				shardStatus.LacksTerms = terms.LacksTerms(shardStatus.Shard, shardStatus.Applied)
 				shardStatus.HasLatestTextAnalyzer = terms.HasLatestTextColumn(shardStatus.TextIndexId, shardStatus.Shard, shardStatus.Applied)
 			}
 			response.Shards = append(response.Shards, shardStatus)
-		}
-	}
-	for collectionID, collection := range held {
-		if request.CollectionId == 0 || request.CollectionId == collectionID {
-			if err := collection.indexes.terms.GetError(); err != nil {
-				response.TermIndexErrors[collectionID] = strings.ToValidUTF8(err.Error(), "?")
-			}
-			if indexStatus := collection.indexes.vectors.GetStatus(); indexStatus != nil {
-				indexStatus.TrainingRowCount = uint64(n.config.IndexTrainingRowCount)
-				response.Indexes = append(response.Indexes, indexStatus)
-			}
 		}
 	}
 	return response, nil

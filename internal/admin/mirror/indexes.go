@@ -5,16 +5,18 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 const indexPollInterval = time.Second
 
-// copyIndexes gives the target each index of the source, with the same text settings and at least the same recall target. It drops
-// no index that only the target has. isReady is false while one of the copied indexes is still being built.
+// copyIndexes gives the target each index of the source, with the same text settings, the filtered attributes and at least the same
+// recall target. It drops no index that only the target has. isReady is false while one of the copied indexes is still being built.
 func (s *session) copyIndexes(ctx context.Context) (isReady bool, _ error) {
 	return retryCall(ctx, s.mirror, "copy the index settings", func() (bool, error) {
 		isVectorIndexReady, err := s.copyVectorIndex(ctx)
@@ -52,14 +54,29 @@ func (s *session) copyVectorIndex(ctx context.Context) (isReady bool, _ error) {
 		return false, err
 	}
 	copied, err := s.mirror.target.DescribeIndex(ctx, s.target.Name)
-	if errors.Is(err, client.ErrNotFound) || err == nil && copied.TargetRecall < original.TargetRecall {
-		copied, err = s.mirror.target.CreateIndex(ctx, s.target.Name, client.IndexOptions{TargetRecall: original.TargetRecall})
+	if errors.Is(err, client.ErrNotFound) || err == nil && (copied.TargetRecall < original.TargetRecall || lacksTermColumns(copied, original)) {
+		options := client.IndexOptions{TargetRecall: max(original.TargetRecall, copied.TargetRecall), TermColumns: original.TermColumns}
+		copied, err = s.mirror.target.CreateIndex(ctx, s.target.Name, options)
+		if isUnknownField(err) {
+			copied, err = s.mirror.target.CreateIndex(ctx, s.target.Name, client.IndexOptions{TargetRecall: options.TargetRecall})
+		}
+	}
+	if copied.IsBuildingTerms {
+		return false, err
 	}
 	if err != nil || copied.State != client.IndexUntrained {
 		return copied.State == client.IndexReady, err
 	}
 	counted, err := s.mirror.countTargetRows(ctx, s.target)
 	return counted.RowCount < uint64(copied.TrainingRowCount), err
+}
+
+// lacksTermColumns reports whether filters on the source use an attribute that the target does not index.
+func lacksTermColumns(copied, original client.Index) bool {
+	copiedColumns := strings.Split(copied.TermColumns, metapb.TermColumnSeparator)
+	return slices.ContainsFunc(strings.Split(original.TermColumns, metapb.TermColumnSeparator), func(column string) bool {
+		return column != "" && !slices.Contains(copiedColumns, column)
+	})
 }
 
 // waitForIndexes returns once the target can serve the searches of the source at a similar cost.

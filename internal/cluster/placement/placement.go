@@ -79,6 +79,8 @@ type State struct {
 	ReadyShards map[Replica]bool
 	// ShardsWithLists holds those whose node answers searches from the index, and ShardsWithTextIndex those with a complete text index.
 	ShardsWithLists, ShardsWithTextIndex map[Replica]bool
+	// ShardsWithTerms holds those that await no build of an attribute that filters use.
+	ShardsWithTerms map[Replica]bool
 	// FailedIndexes holds the lists that a node has recently been unable to build.
 	FailedIndexes map[NodeIndex]bool
 	// RefusedShards holds the targets of moves whose shard does not fit their disk, and FullNodes the nodes that have recently refused one.

@@ -167,6 +167,14 @@ func BenchmarkPlanWith100NodesPerRoleAnd4096Shards(b *testing.B) {
 }
 
 func TestMoveWaitsForTheTextIndexOfItsTargetWhileItsSourceHasOne(t *testing.T) {
+	checkMoveWaitsForIndex(t, func(state *State, hasIndex map[Replica]bool) { state.ShardsWithTextIndex = hasIndex })
+}
+
+func TestMoveWaitsForTheTermsOfItsTargetWhileItsSourceHasThem(t *testing.T) {
+	checkMoveWaitsForIndex(t, func(state *State, hasIndex map[Replica]bool) { state.ShardsWithTerms = hasIndex })
+}
+
+func checkMoveWaitsForIndex(t *testing.T, setIndexes func(*State, map[Replica]bool)) {
 	for _, testCase := range []struct{ sourceHasIndex, targetHasIndex, isComplete bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
 		m := newModel(t, 3, 1, 32)
 		m.runUntilStable()
@@ -176,7 +184,7 @@ func TestMoveWaitsForTheTextIndexOfItsTargetWhileItsSourceHasOne(t *testing.T) {
 		move := m.Placements[1].Shards[index].QueryMove
 		source, target := Replica{1, uint32(index), move.Source}, Replica{1, uint32(index), move.Target}
 		m.ReadyShards = map[Replica]bool{source: true, target: true}
-		m.ShardsWithTextIndex = map[Replica]bool{source: testCase.sourceHasIndex, target: testCase.targetHasIndex}
+		setIndexes(&m.State, map[Replica]bool{source: testCase.sourceHasIndex, target: testCase.targetHasIndex})
 		if next := Plan(m.State, m.policy)[1]; next != nil {
 			m.Placements[1] = next
 		}

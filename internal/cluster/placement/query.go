@@ -45,7 +45,8 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 				advanceQueryMove(shard, sets[index], func(name string) bool {
 					replica, source := Replica{draft.collectionID, uint32(index), name}, Replica{draft.collectionID, uint32(index), shard.QueryMove.Source}
 					losesIndex := func(hasIndex map[Replica]bool) bool { return hasIndex[source] && !hasIndex[replica] }
-					return state.ReadyShards[replica] && !losesIndex(state.ShardsWithLists) && !losesIndex(state.ShardsWithTextIndex)
+					return state.ReadyShards[replica] &&
+						!losesIndex(state.ShardsWithLists) && !losesIndex(state.ShardsWithTextIndex) && !losesIndex(state.ShardsWithTerms)
 				})
 			}
 			for _, node := range nodes.getNodes(applyMove(shard.QueryNodes, shard.QueryMove)) {

@@ -38,6 +38,7 @@ type Catalog interface {
 type Store interface {
 	ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
 	GetRecordedCheckpoints(ctx context.Context, collectionID uint64) (*metapb.RecordedCheckpoints, error)
+	UpdateIndex(ctx context.Context, collectionID uint64, update func(*metapb.Index) (isChanged bool)) error
 	UpdateImports(ctx context.Context, update metastore.ImportUpdate) (metastore.ImportState, error)
 }
 

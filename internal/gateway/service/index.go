@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -50,6 +51,10 @@ func (a *administrator) createIndex(ctx context.Context, request *veclogv1.Creat
 	if err := validateTargetRecall(request.TargetRecall); err != nil {
 		return nil, err
 	}
+	termColumns, err := metapb.ParseTermColumns(request.TermColumns, time.Now())
+	if err != nil {
+		return nil, apierror.NewInvalid("term_columns: %v", err)
+	}
 	target, err := a.resolveCurrentCollection(ctx, request.Collection, request.ExpectedId)
 	if err != nil {
 		return nil, err
@@ -60,6 +65,15 @@ func (a *administrator) createIndex(ctx context.Context, request *veclogv1.Creat
 		return nil, apierror.NewCollectionNotFound(request.Collection)
 	case err != nil:
 		return nil, fmt.Errorf("create the index of collection %q: %w", request.Collection, err)
+	}
+	if len(termColumns) > 0 && a.Catalog.GetState().FeatureVersion >= feature.Version5 {
+		err := a.Store.UpdateIndex(ctx, target.Schema.Id, func(index *metapb.Index) (isChanged bool) {
+			index.AddTermColumns(termColumns)
+			return true
+		})
+		if err != nil {
+			return nil, fmt.Errorf("add the term_columns of collection %q: %w", request.Collection, err)
+		}
 	}
 	state, err := a.Collections.SyncCatalog(ctx)
 	if err != nil {
@@ -114,22 +128,39 @@ func (a *administrator) dropIndex(ctx context.Context, request *veclogv1.DropInd
 // inspectIndex describes the index of a collection in state.
 func (a *administrator) inspectIndex(ctx context.Context, state *metastore.CatalogState, collectionID uint64) *veclogv1.Index {
 	index := state.Indexes[collectionID]
-	var statuses []*querypb.IndexStatus
+	var responses map[string]*querypb.GetStatusResponse
 	var tallies []*gatewaypb.RecallTally
 	var calls sync.WaitGroup
-	calls.Go(func() { statuses = a.readIndexStatuses(ctx, collectionID, state.Placements[collectionID]) })
+	calls.Go(func() { responses = readQueryStatuses(ctx, a.Cluster, collectionID, state.Placements[collectionID]) })
 	if index.GetCodebook() != nil {
 		tallies = status.ReadRecallTallies(ctx, a.Cluster, state, collectionID)
 	}
 	calls.Wait()
-	description := status.SummarizeIndex(index, statuses)
+	description := status.SummarizeIndex(index, listIndexStatuses(collectionID, responses))
+	if termColumns := index.FormatTermColumns(time.Now()); termColumns != "" {
+		description.TermColumns = &termColumns
+		if isBuildingTerms(collectionID, index, responses) {
+			description.IsBuildingTerms = new(true)
+		}
+	}
 	recallmeter.SetRecall(description, collectionID, index, tallies)
 	return description
 }
 
-// readIndexStatuses returns one status for each serving query node that answers.
-func (a *administrator) readIndexStatuses(ctx context.Context, collectionID uint64, placement *metapb.Placement) (statuses []*querypb.IndexStatus) {
-	responses := readQueryStatuses(ctx, a.Cluster, collectionID, placement)
+// isBuildingTerms also counts a query node that has not seen the term columns of index yet.
+func isBuildingTerms(collectionID uint64, index *metapb.Index, responses map[string]*querypb.GetStatusResponse) bool {
+	for _, response := range responses {
+		adoptedSum := status.FindIndexStatus(response, collectionID).TermUseTimeSum
+		isOutdated := len(response.Indexes) == 0 || adoptedSum != nil && *adoptedSum != index.SumTermUseTimes()
+		if isOutdated || slices.ContainsFunc(response.Shards, (*querypb.ShardStatus).GetLacksTerms) {
+			return true
+		}
+	}
+	return false
+}
+
+// listIndexStatuses returns one status for each of responses, which are keyed by node name.
+func listIndexStatuses(collectionID uint64, responses map[string]*querypb.GetStatusResponse) (statuses []*querypb.IndexStatus) {
 	for _, nodeName := range slices.Sorted(maps.Keys(responses)) {
 		if reported := status.FindIndexStatus(responses[nodeName], collectionID); reported != nil {
 			statuses = append(statuses, reported)

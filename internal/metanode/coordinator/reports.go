@@ -33,9 +33,10 @@ func (c *coordinator) collectReports(ctx context.Context, catalogState *metastor
 	}
 	state.GroupReports = pollReplicas(ctx, c, listLiveNodes(catalogState, metapb.RoleLog), logCollections, readGroupReports)
 	state.ReadyShards, state.ShardsWithLists, state.RefusedShards = map[placement.Replica]bool{}, map[placement.Replica]bool{}, map[placement.Replica]bool{}
-	state.ShardsWithTextIndex = map[placement.Replica]bool{}
+	state.ShardsWithTextIndex, state.ShardsWithTerms = map[placement.Replica]bool{}, map[placement.Replica]bool{}
 	for replica, report := range pollReplicas(ctx, c, listLiveNodes(catalogState, metapb.RoleQuery), queryCollections, readShardReports) {
 		state.ReadyShards[replica], state.ShardsWithLists[replica], state.ShardsWithTextIndex[replica] = report.isFresh, report.hasLists, report.hasTextIndex
+		state.ShardsWithTerms[replica] = report.hasTerms
 		index := placement.NodeIndex{Collection: replica.Collection, Node: replica.Node}
 		if report.cannotBuildLists {
 			c.term.indexFailureTimes[index] = time.Now()
@@ -118,7 +119,7 @@ func readGroupReports(ctx context.Context, connection *grpc.ClientConn, collecti
 	return reports, err
 }
 
-type shardReport struct{ isFresh, hasLists, hasTextIndex, cannotBuildLists, lacksSpace bool }
+type shardReport struct{ isFresh, hasLists, hasTextIndex, hasTerms, cannotBuildLists, lacksSpace bool }
 
 func readShardReports(ctx context.Context, connection *grpc.ClientConn, collectionID uint64) (map[uint32]shardReport, error) {
 	response, err := querypb.NewQueryClient(connection).GetStatus(ctx, &querypb.GetStatusRequest{CollectionId: collectionID})
@@ -127,7 +128,7 @@ func readShardReports(ctx context.Context, connection *grpc.ClientConn, collecti
 	hasError := slices.ContainsFunc(response.GetIndexes(), func(index *querypb.IndexStatus) bool { return index.Error != "" })
 	reports := map[uint32]shardReport{}
 	for _, status := range response.GetShards() {
-		reports[status.Shard] = shardReport{status.IsFresh, hasLists, status.TextIndexId != 0, hasError && !hasLists, status.LacksSpace}
+		reports[status.Shard] = shardReport{status.IsFresh, hasLists, status.TextIndexId != 0, !status.LacksTerms, hasError && !hasLists, status.LacksSpace}
 	}
 	return reports, err
 }

@@ -16,10 +16,10 @@ import (
 
 const (
 	// MaxColumnCount bounds the columns of a collection, each of which costs time on every write.
-	MaxColumnCount = 64
+	MaxColumnCount = metapb.MaxTermColumnCount
 	// A column without a lookup for minReplacedIdleTime yields to a new one at the limit. After maxIdleTime it is dropped in any case.
 	minReplacedIdleTime = 10 * time.Minute
-	maxIdleTime         = 7 * 24 * time.Hour
+	maxIdleTime         = metapb.MaxTermColumnIdleTime
 	// The status reports a column that the limit has refused for refusalReportDuration.
 	refusalReportDuration = time.Minute
 
@@ -53,6 +53,9 @@ type Collection struct {
 	saver   stateSaver
 	sharing task
 
+	// adoptionMutex serializes adoptSharedColumns, which sets adoptedUseTimeSum.
+	adoptionMutex     sync.Mutex
+	adoptedUseTimeSum atomic.Int64
 	// columnMutex serializes the changes of columns, and guards isMaintained.
 	columnMutex  sync.Mutex
 	isMaintained bool
@@ -145,6 +148,14 @@ func (c *Collection) AwaitsBuild(selector *termquery.Selector, minPositionCount 
 	columns := c.columns.Load()
 	return slices.ContainsFunc(columns.all, isLargeBuild) &&
 		slices.ContainsFunc(selector.AppendColumns(nil), func(key termquery.Column) bool { return isLargeBuild(columns.byKey[key]) })
+}
+
+// LacksTerms reports whether a running build has yet to index an attribute in the positions of a shard up to applied.
+// It is the definition of "not ready for filters". A build that has failed does not count, because waiting would not end it.
+func (c *Collection) LacksTerms(shardIndex uint32, applied uint64) bool {
+	return slices.ContainsFunc(c.getColumns(), func(target *column) bool {
+		return target.key.Kind != termquery.KindWords && target.builds.isActive() && target.hasGaps(shardIndex, applied)
+	})
 }
 
 // GetError returns why filters need full passes that no build will end, or nil.

@@ -200,6 +200,13 @@ func (c *column) appendRecentSpansLocked(spans []span) []span {
 	return spans
 }
 
+// hasGaps reports whether the column lacks positions of a shard up to applied.
+func (c *column) hasGaps(shardIndex uint32, applied uint64) bool {
+	c.lock()
+	defer c.unlock()
+	return applied > 0 && len(c.layout.appendGaps(nil, c.appendRecentSpansLocked(nil), shardIndex, applied, applied)) > 0
+}
+
 // flushMemtables discards a memtable that it cannot store, and leaves the report of the failure to the build that follows.
 func (c *column) flushMemtables() {
 	for c.collection.ctx.Err() == nil {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxSharedNameSize bounds the metadata. A column with a longer name is built by each node that gets a filter on it.
-	maxSharedNameSize = 256
+	maxSharedNameSize = metapb.MaxTermColumnNameSize
 	// useTimeRefreshInterval bounds the writes to the metadata.
 	useTimeRefreshInterval = 6 * time.Hour
 	sharingTimeout         = 10 * time.Second
@@ -34,13 +34,19 @@ func getSharedKey(shared *metapb.TermColumn) termquery.Column {
 }
 
 func (c *Collection) adoptSharedColumns() {
-	now := time.Now()
-	for _, shared := range c.metadata.Load().GetTermColumns() {
-		if key := getSharedKey(shared); key.IsValid() && now.Sub(time.Unix(shared.UseTime, 0)) < maxIdleTime {
+	c.adoptionMutex.Lock()
+	defer c.adoptionMutex.Unlock()
+	now, index := time.Now(), c.metadata.Load()
+	for _, shared := range index.GetTermColumns() {
+		if key := getSharedKey(shared); key.IsValid() && key.Kind != termquery.KindWords && now.Sub(time.Unix(shared.UseTime, 0)) < maxIdleTime {
 			c.addColumn(key, min(shared.UseTime, now.Unix()), nil)
 		}
 	}
+	c.adoptedUseTimeSum.Store(index.SumTermUseTimes())
 }
+
+// GetAdoptedUseTimeSum returns the SumTermUseTimes of an index whose columns every later call of LacksTerms takes into account.
+func (c *Collection) GetAdoptedUseTimeSum() int64 { return c.adoptedUseTimeSum.Load() }
 
 func (c *Collection) shareColumns() {
 	if index := c.metadata.Load(); index == nil || !c.node.CanShareColumns() || !c.addUsedColumns(&metapb.Index{TermColumns: index.TermColumns}) {

@@ -107,9 +107,7 @@ func (c *Collection) isColumnBuilt(key termquery.Column, shardIndex uint32, appl
 	if target == nil {
 		return false
 	}
-	target.lock()
-	defer target.unlock()
-	if applied > 0 && len(target.layout.appendGaps(nil, target.appendRecentSpansLocked(nil), shardIndex, applied, applied)) > 0 {
+	if target.hasGaps(shardIndex, applied) {
 		target.builds.request()
 		return false
 	}

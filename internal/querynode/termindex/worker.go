@@ -96,6 +96,12 @@ func (t *task) request() <-chan struct{} {
 	return t.nextDone
 }
 
+func (t *task) isActive() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.isRunning
+}
+
 func (t *task) serveRequests() {
 	for {
 		t.mutex.Lock()

@@ -548,7 +548,7 @@ class BeginCallResponse(_message.Message):
     def __init__(self, call_id: _Optional[str] = ...) -> None: ...
 
 class Index(_message.Message):
-    __slots__ = ("state", "target_recall", "measured_recall", "progress", "list_count", "error", "recall_by_kind", "training_row_count")
+    __slots__ = ("state", "target_recall", "measured_recall", "progress", "list_count", "error", "recall_by_kind", "training_row_count", "term_columns", "is_building_terms")
     class RecallByKindEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -564,6 +564,8 @@ class Index(_message.Message):
     ERROR_FIELD_NUMBER: _ClassVar[int]
     RECALL_BY_KIND_FIELD_NUMBER: _ClassVar[int]
     TRAINING_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    TERM_COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    IS_BUILDING_TERMS_FIELD_NUMBER: _ClassVar[int]
     state: str
     target_recall: float
     measured_recall: float
@@ -572,7 +574,9 @@ class Index(_message.Message):
     error: str
     recall_by_kind: _containers.MessageMap[str, RecallMeasurement]
     training_row_count: int
-    def __init__(self, state: _Optional[str] = ..., target_recall: _Optional[float] = ..., measured_recall: _Optional[float] = ..., progress: _Optional[float] = ..., list_count: _Optional[int] = ..., error: _Optional[str] = ..., recall_by_kind: _Optional[_Mapping[str, RecallMeasurement]] = ..., training_row_count: _Optional[int] = ...) -> None: ...
+    term_columns: str
+    is_building_terms: bool
+    def __init__(self, state: _Optional[str] = ..., target_recall: _Optional[float] = ..., measured_recall: _Optional[float] = ..., progress: _Optional[float] = ..., list_count: _Optional[int] = ..., error: _Optional[str] = ..., recall_by_kind: _Optional[_Mapping[str, RecallMeasurement]] = ..., training_row_count: _Optional[int] = ..., term_columns: _Optional[str] = ..., is_building_terms: bool = ...) -> None: ...
 
 class RecallMeasurement(_message.Message):
     __slots__ = ("recall", "target_recall", "sample_count", "is_below_target")
@@ -587,14 +591,16 @@ class RecallMeasurement(_message.Message):
     def __init__(self, recall: _Optional[float] = ..., target_recall: _Optional[float] = ..., sample_count: _Optional[int] = ..., is_below_target: bool = ...) -> None: ...
 
 class CreateIndexRequest(_message.Message):
-    __slots__ = ("collection", "target_recall", "expected_id")
+    __slots__ = ("collection", "target_recall", "expected_id", "term_columns")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     TARGET_RECALL_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    TERM_COLUMNS_FIELD_NUMBER: _ClassVar[int]
     collection: str
     target_recall: float
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., target_recall: _Optional[float] = ..., expected_id: _Optional[str] = ...) -> None: ...
+    term_columns: str
+    def __init__(self, collection: _Optional[str] = ..., target_recall: _Optional[float] = ..., expected_id: _Optional[str] = ..., term_columns: _Optional[str] = ...) -> None: ...
 
 class DescribeIndexRequest(_message.Message):
     __slots__ = ("collection",)

@@ -2798,8 +2798,10 @@ type ShardStatus struct {
 	TextIndexId uint64 `protobuf:"fixed64,30,opt,name=text_index_id,json=textIndexId,proto3" json:"text_index_id,omitempty"`
 	// That text index has also been built with analyzer.LatestVersion. It requires feature version 6.
 	HasLatestTextAnalyzer bool `protobuf:"varint,40,opt,name=has_latest_text_analyzer,json=hasLatestTextAnalyzer,proto3" json:"has_latest_text_analyzer,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A running build has yet to index an attribute that filters have used. An earlier release never sets it.
+	LacksTerms    bool `protobuf:"varint,41,opt,name=lacks_terms,json=lacksTerms,proto3" json:"lacks_terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -2937,6 +2939,13 @@ func (x *ShardStatus) GetHasLatestTextAnalyzer() bool {
 	return false
 }
 
+func (x *ShardStatus) GetLacksTerms() bool {
+	if x != nil {
+		return x.LacksTerms
+	}
+	return false
+}
+
 type GetStatusResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []*ShardStatus         `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -3021,9 +3030,11 @@ type IndexStatus struct {
 	// Whether Index.codebook needs a calibration that the node has not seen.
 	AwaitsCalibration bool `protobuf:"varint,25,opt,name=awaits_calibration,json=awaitsCalibration,proto3" json:"awaits_calibration,omitempty"`
 	// The error is that the lists do not fit in the node's memory.
-	LacksMemory   bool `protobuf:"varint,26,opt,name=lacks_memory,json=lacksMemory,proto3" json:"lacks_memory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksMemory bool `protobuf:"varint,26,opt,name=lacks_memory,json=lacksMemory,proto3" json:"lacks_memory,omitempty"`
+	// Index.SumTermUseTimes of the term columns that ShardStatus.lacks_terms takes into account. Absent from an earlier release.
+	TermUseTimeSum *int64 `protobuf:"varint,27,opt,name=term_use_time_sum,json=termUseTimeSum,proto3,oneof" json:"term_use_time_sum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IndexStatus) Reset() {
@@ -3103,6 +3114,13 @@ func (x *IndexStatus) GetLacksMemory() bool {
 		return x.LacksMemory
 	}
 	return false
+}
+
+func (x *IndexStatus) GetTermUseTimeSum() int64 {
+	if x != nil && x.TermUseTimeSum != nil {
+		return *x.TermUseTimeSum
+	}
+	return 0
 }
 
 type LocateKeyRequest struct {
@@ -3679,7 +3697,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x15max_omitted_row_count\x18\x03 \x01(\x04R\x12maxOmittedRowCount\x12#\n" +
 	"\rcomplete_size\x18\x04 \x01(\x04R\fcompleteSize\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xa4\x04\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xc5\x04\n" +
 	"\vShardStatus\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x19\n" +
@@ -3700,7 +3718,9 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"lacksSpace\x12&\n" +
 	"\fstaleness_ns\x18\x0f \x01(\x03H\x00R\vstalenessNs\x88\x01\x01\x12\"\n" +
 	"\rtext_index_id\x18\x1e \x01(\x06R\vtextIndexId\x127\n" +
-	"\x18has_latest_text_analyzer\x18( \x01(\bR\x15hasLatestTextAnalyzerB\x0f\n" +
+	"\x18has_latest_text_analyzer\x18( \x01(\bR\x15hasLatestTextAnalyzer\x12\x1f\n" +
+	"\vlacks_terms\x18) \x01(\bR\n" +
+	"lacksTermsB\x0f\n" +
 	"\r_staleness_ns\"\xc2\x02\n" +
 	"\x11GetStatusResponse\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.veclog.query.ShardStatusR\x06shards\x12\x1f\n" +
@@ -3710,7 +3730,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x11term_index_errors\x18( \x03(\v24.veclog.query.GetStatusResponse.TermIndexErrorsEntryR\x0ftermIndexErrors\x1aB\n" +
 	"\x14TermIndexErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x02\n" +
 	"\vIndexStatus\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x1f\n" +
 	"\vcodebook_id\x18\x02 \x01(\x06R\n" +
@@ -3719,7 +3739,9 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12,\n" +
 	"\x12training_row_count\x18\x0f \x01(\x04R\x10trainingRowCount\x12-\n" +
 	"\x12awaits_calibration\x18\x19 \x01(\bR\x11awaitsCalibration\x12!\n" +
-	"\flacks_memory\x18\x1a \x01(\bR\vlacksMemory\"I\n" +
+	"\flacks_memory\x18\x1a \x01(\bR\vlacksMemory\x12.\n" +
+	"\x11term_use_time_sum\x18\x1b \x01(\x03H\x00R\x0etermUseTimeSum\x88\x01\x01B\x14\n" +
+	"\x12_term_use_time_sum\"I\n" +
 	"\x10LocateKeyRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xcb\x01\n" +
@@ -3919,6 +3941,7 @@ func file_internal_cluster_rpc_querypb_query_proto_init() {
 	}
 	file_internal_cluster_rpc_querypb_query_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_cluster_rpc_querypb_query_proto_msgTypes[35].OneofWrappers = []any{}
+	file_internal_cluster_rpc_querypb_query_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1002,6 +1002,7 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.LacksSpace = m.LacksSpace
 	r.TextIndexId = m.TextIndexId
 	r.HasLatestTextAnalyzer = m.HasLatestTextAnalyzer
+	r.LacksTerms = m.LacksTerms
 	if rhs := m.StalenessNs; rhs != nil {
 		tmpVal := *rhs
 		r.StalenessNs = &tmpVal
@@ -1067,6 +1068,10 @@ func (m *IndexStatus) CloneVT() *IndexStatus {
 	r.TrainingRowCount = m.TrainingRowCount
 	r.AwaitsCalibration = m.AwaitsCalibration
 	r.LacksMemory = m.LacksMemory
+	if rhs := m.TermUseTimeSum; rhs != nil {
+		tmpVal := *rhs
+		r.TermUseTimeSum = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2631,6 +2636,9 @@ func (this *ShardStatus) EqualVT(that *ShardStatus) bool {
 	if this.HasLatestTextAnalyzer != that.HasLatestTextAnalyzer {
 		return false
 	}
+	if this.LacksTerms != that.LacksTerms {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2731,6 +2739,9 @@ func (this *IndexStatus) EqualVT(that *IndexStatus) bool {
 		return false
 	}
 	if this.LacksMemory != that.LacksMemory {
+		return false
+	}
+	if p, q := this.TermUseTimeSum, that.TermUseTimeSum; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5615,6 +5626,18 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksTerms {
+		i--
+		if m.LacksTerms {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.HasLatestTextAnalyzer {
 		i--
 		if m.HasLatestTextAnalyzer {
@@ -5831,6 +5854,13 @@ func (m *IndexStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TermUseTimeSum != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TermUseTimeSum))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.LacksMemory {
 		i--
@@ -7253,6 +7283,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	if m.HasLatestTextAnalyzer {
 		n += 3
 	}
+	if m.LacksTerms {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7318,6 +7351,9 @@ func (m *IndexStatus) SizeVT() (n int) {
 	}
 	if m.LacksMemory {
 		n += 3
+	}
+	if m.TermUseTimeSum != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TermUseTimeSum))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14721,6 +14757,26 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLatestTextAnalyzer = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksTerms", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksTerms = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15149,6 +15205,26 @@ func (m *IndexStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksMemory = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermUseTimeSum", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TermUseTimeSum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23199,6 +23275,26 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLatestTextAnalyzer = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksTerms", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksTerms = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23639,6 +23735,26 @@ func (m *IndexStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksMemory = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermUseTimeSum", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TermUseTimeSum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
