@@ -50,6 +50,16 @@ func (b *baseline) countObsoleteWrites() int64 {
 	return count
 }
 
+// isAheadOf reports whether a shard of current ends before the writes that b and its import's acknowledgements have seen.
+func (b *baseline) isAheadOf(current *baseline) bool {
+	for index, head := range current.heads {
+		if head < b.heads[index]+b.acknowledgedRowCounts[index] {
+			return true
+		}
+	}
+	return false
+}
+
 // provesUnwritten reports whether too few writes lie between b and current for a batch to have committed in shardIndex, and
 // for differentRowCount of its rows to have been changed afterwards. A negative difference follows a loss of data, and proves nothing.
 func (b *baseline) provesUnwritten(current *baseline, shardIndex uint32, differentRowCount int64) bool {

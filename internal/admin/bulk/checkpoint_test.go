@@ -349,6 +349,7 @@ func TestConcurrentImportOfTheSameInputIsRefused(t *testing.T) {
 	require.NoError(t, r.runImport())
 	require.ErrorContains(t, concurrentErr, "another import of this input is running")
 	require.ErrorContains(t, rewriteErr, "another import of this input is running")
+	concurrent.loggedKeys = r.loggedKeys
 	require.NoError(t, concurrent.runImport())
 	require.Empty(t, concurrent.components)
 }

@@ -72,7 +72,8 @@ type comparison struct {
 	replacedRowCounts  map[uint64]int64
 	unacknowledgedRows map[unacknowledgedKey]*unacknowledgedRow
 	// start is the file of the first row that may need a write or a record.
-	start rowfile.Position
+	start           rowfile.Position
+	areAllRowsKnown bool
 }
 
 // findKey returns the state and the sent rows of a key, or nil.
@@ -167,10 +168,17 @@ func (c *comparison) completeKeys(conversion uint64) (ambiguousKeyCount int) {
 
 // compareInput sets i.comparison. It fails if a key is ambiguous, or a row unacknowledged, and no flag decides.
 func (i *importer) compareInput(ctx context.Context, runs []*earlierRun) error {
-	sent, err := readSentRows(runs, i.collection.ShardCount, i.options.Condition)
+	sent, err := readSentRows(runs, i.collection.ShardCount)
 	if err != nil {
 		return fmt.Errorf("read the checkpoint: %w", err)
-	} else if len(sent.rows) == 0 {
+	}
+	if i.hasLostWrites(ctx, sent.batches) {
+		i.header.Parents, i.header.UnprovenParents = nil, slices.Concat(i.header.Parents, i.header.UnprovenParents)
+		for _, run := range runs {
+			run.isProven = false
+		}
+	}
+	if sent.sortRows(i.options.Condition); len(sent.rows) == 0 {
 		return nil
 	}
 	i.options.ReportNotice(fmt.Sprintf("Comparing the input with the %d rows that earlier imports of it have sent.", len(sent.rows)))
@@ -200,12 +208,21 @@ func (i *importer) compareInput(ctx context.Context, runs []*earlierRun) error {
 		return err
 	}
 	firstNewIndex := slices.Index(c.isRowKnown, false)
+	c.areAllRowsKnown = ambiguousKeyCount == 0 && firstNewIndex < 0 && c.readErr == nil
 	for _, start := range fileStarts {
 		if ambiguousKeyCount == 0 && (firstNewIndex < 0 || start.RowCount <= int64(firstNewIndex)) {
 			c.start = start
 		}
 	}
 	return nil
+}
+
+// hasLostWrites reports whether the collection lacks positions that batches have taken, as after a rollback of its disks to the
+// middle of a run. It is false without a count, because an import needs no query node.
+func (i *importer) hasLostWrites(ctx context.Context, batches []sentBatch) bool {
+	count := i.countRowsIfPossible(ctx)
+	current := newBaseline(count, i.collection.ShardCount)
+	return count.Position != "" && slices.ContainsFunc(batches, func(batch sentBatch) bool { return batch.run.isProven && batch.baseline.isAheadOf(current) })
 }
 
 // describeAmbiguity reads the input up to its first ambiguous key, of which the comparison has only the hash.

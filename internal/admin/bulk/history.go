@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 )
 
@@ -52,15 +55,39 @@ type localRun struct {
 	Paths []uint64 `json:"paths"`
 }
 
+func (i *importer) keepsCheckpoint() bool {
+	return i.options.CheckpointDirectory != "" || i.options.CheckpointErr != nil
+}
+
+func (i *importer) readHistory(ctx context.Context) (*veclogv1.ImportHistory, error) {
+	return i.target.GetImportHistory(ctx, &veclogv1.GetImportHistoryRequest{Collection: i.collection.Name, ExpectedId: i.collection.ID})
+}
+
+// startPrefetch computes the fingerprints and reads the history while the import stores its record.
+func (i *importer) startPrefetch(ctx context.Context) {
+	if !i.keepsCheckpoint() {
+		return
+	}
+	getFingerprints := sync.OnceValues(func() (rowfile.Fingerprints, error) { return i.dataset.ComputeFingerprints(ctx) })
+	getHistory := sync.OnceValues(func() (*veclogv1.ImportHistory, error) { return i.readHistory(ctx) })
+	i.getFingerprints, i.getHistory = getFingerprints, getHistory
+	go func() { _, _ = getFingerprints() }()
+	go func() { _, _ = getHistory() }()
+}
+
 // startCheckpoint must follow the fence of interrupted imports, after which their batches can no longer commit.
 func (i *importer) startCheckpoint(ctx context.Context) (err error) {
-	if i.options.CheckpointDirectory == "" && i.options.CheckpointErr == nil {
+	if !i.keepsCheckpoint() {
 		return nil
 	}
-	if i.fingerprints, err = i.dataset.ComputeFingerprints(ctx); err != nil || len(i.fingerprints.Paths) == 0 {
+	if i.fingerprints, err = i.getFingerprints(); err != nil || len(i.fingerprints.Paths) == 0 {
 		return err
 	}
-	history, err := i.target.GetImportHistory(ctx, &veclogv1.GetImportHistoryRequest{Collection: i.collection.Name, ExpectedId: i.collection.ID})
+	history, err := i.getHistory()
+	if i.hasMetOtherImports {
+		// One of them may have added its run while this import waited for it.
+		history, err = i.readHistory(ctx)
+	}
 	if err != nil && status.Code(err) != codes.Unimplemented {
 		return fmt.Errorf("read the import history: %w", err)
 	}
@@ -91,15 +118,20 @@ func (i *importer) startCheckpoint(ctx context.Context) (err error) {
 	return appendLine(i.checkpoint.file, checkpointRecord{Run: &i.header})
 }
 
-// recordBaseline precedes the first insert. An import needs no query node: without a count, its baseline is that of a new collection.
+// countRowsIfPossible returns the zero value after an error, because an import needs no query node.
+func (i *importer) countRowsIfPossible(ctx context.Context) client.CountResult {
+	ctx, cancel := context.WithTimeout(ctx, baselineTimeout)
+	defer cancel()
+	count, _ := i.countRows(ctx)
+	return count
+}
+
+// recordBaseline precedes the first insert. Without a count, the baseline is that of a new collection.
 func (i *importer) recordBaseline(ctx context.Context) error {
 	if i.checkpoint == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, baselineTimeout)
-	defer cancel()
-	count, _ := i.countRows(ctx)
-	return appendLine(i.checkpoint.file, checkpointRecord{Start: &count})
+	return appendLine(i.checkpoint.file, checkpointRecord{Start: new(i.countRowsIfPossible(ctx))})
 }
 
 // continueEarlierRuns compares the input with the earlier runs that have written from it, unless --skip-rows replaces them.

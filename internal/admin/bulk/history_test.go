@@ -30,6 +30,7 @@ func TestAmbiguousRepeatStopsUntilAFlagDecides(t *testing.T) {
 		"copy under another path": {func(r *repeatedImport) []string { r.directory = r.t.TempDir(); return []string{r.writePart(2, a2)} }, 2},
 		"successor":               {func(r *repeatedImport) []string { r.collection.ID = "successor"; return []string{r.directory} }, 2},
 		"cluster without the run": {func(r *repeatedImport) []string { r.runs = nil; return []string{r.directory} }, 2},
+		"rolled-back logs":        {func(r *repeatedImport) []string { r.loggedKeys = nil; return []string{r.directory} }, 2},
 		"other column flags": {func(r *repeatedImport) []string {
 			r.options.IgnoredColumns = []string{"width"}
 			return []string{r.writePart(2, formatLine("a", 3))}
@@ -134,6 +135,8 @@ func TestCheckpointOfRelease7578b9bfIsContinued(t *testing.T) {
 	r.writePart(0, formatLine("a", 1))
 	dataset, err := rowfile.OpenDataset(t.Context(), []string{r.directory}, rowfile.ReadOptions{})
 	require.NoError(t, err)
+	r.setRow("a", 1)
+	r.deleteRows("a")
 	// That release wrote these lines for the row.
 	writeFile(t, fmt.Sprintf("%s/%s-%s.jsonl", r.options.CheckpointDirectory, r.collection.ID, dataset.Inputs[0].ID), `
 {"start":{"row_count":0,"position":"ATbh-y5bIafjRCxLfg"}}

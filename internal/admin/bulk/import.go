@@ -164,6 +164,10 @@ type importer struct {
 	fingerprints         rowfile.Fingerprints
 	header               runHeader
 	checkpoint           *checkpoint
+	// getFingerprints and getHistory return the results of startPrefetch.
+	getFingerprints    func() (rowfile.Fingerprints, error)
+	getHistory         func() (*veclogv1.ImportHistory, error)
+	hasMetOtherImports bool
 	// unregisteredRun is set until the run is added to the import history.
 	unregisteredRun *veclogv1.ImportRun
 	// localNames are the checkpoints that the local history had for the inputs at the start.
@@ -234,6 +238,9 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 	if options.SkipRowCount != nil {
 		i.skipRowCount = *options.SkipRowCount
 	}
+	prefetchCtx, cancelPrefetch := context.WithCancel(ctx)
+	defer cancelPrefetch()
+	i.startPrefetch(prefetchCtx)
 	err = i.runFenced(ctx, i.writeAllRows)
 	if i.result.SkippedRowCount > 0 {
 		options.ReportNotice(fmt.Sprintf("Rows skipped: %d, which an earlier import of this input wrote. Any later delete or update of them stays in effect. "+
@@ -257,6 +264,10 @@ func (i *importer) writeAllRows(ctx context.Context) error {
 	defer i.closeCheckpoint()
 	if err := i.startCheckpoint(ctx); err != nil {
 		return err
+	}
+	if i.comparison.areAllRowsKnown {
+		i.result.SkippedRowCount = int64(len(i.comparison.isRowKnown))
+		return nil
 	}
 	start := i.comparison.start
 	i.readRowCount, i.result.SkippedRowCount = start.RowCount, start.RowCount

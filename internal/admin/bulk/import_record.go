@@ -85,6 +85,7 @@ func (i *importer) runFenced(ctx context.Context, write func(context.Context) er
 		return err
 	}
 	defer endRecord()
+	i.hasMetOtherImports = len(others) > 0
 	if err := i.closeUnresponsiveProducers(ctx, others); err != nil {
 		return fmt.Errorf("stop the batches of an interrupted import: %w", err)
 	}

@@ -83,8 +83,8 @@ func (r *earlierRun) readHeader() error {
 	return err
 }
 
-// readSentRows reads the checkpoints of runs, which are in order, for an import with condition.
-func readSentRows(runs []*earlierRun, shardCount int, condition string) (*sentRows, error) {
+// readSentRows reads the checkpoints of runs, which are in order. sortRows must follow.
+func readSentRows(runs []*earlierRun, shardCount int) (*sentRows, error) {
 	var totalSize int64
 	for _, run := range runs {
 		if info, err := os.Stat(run.path); err == nil {
@@ -97,12 +97,6 @@ func readSentRows(runs []*earlierRun, shardCount int, condition string) (*sentRo
 			return nil, err
 		}
 	}
-	for index := range s.rows {
-		row := &s.rows[index]
-		run := s.batches[row.batchIndex].run
-		row.isUnproven = !run.isProven || row.outcome == rowDeclined && (run.hasEarlierFormat() || run.Condition != "" && run.Condition != condition)
-	}
-	s.sortRows()
 	return s, nil
 }
 
@@ -179,8 +173,14 @@ func compareBools(a, b bool) int {
 	}
 }
 
-// sortRows removes the unwritten rows. Of consecutive equal rows of a key, it keeps the one whose outcome is known best.
-func (s *sentRows) sortRows() {
+// sortRows prepares the rows for an import with condition, and removes the unwritten ones.
+// Of consecutive equal rows of a key, it keeps the one whose outcome is known best.
+func (s *sentRows) sortRows(condition string) {
+	for index := range s.rows {
+		row := &s.rows[index]
+		run := s.batches[row.batchIndex].run
+		row.isUnproven = !run.isProven || row.outcome == rowDeclined && (run.hasEarlierFormat() || run.Condition != "" && run.Condition != condition)
+	}
 	rows := slices.DeleteFunc(s.rows, func(row sentRow) bool { return row.outcome == rowUnwritten })
 	slices.SortFunc(rows, func(a, b sentRow) int {
 		if a.keyHash != b.keyHash {
