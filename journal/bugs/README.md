@@ -151,7 +151,7 @@ The [journal](../README.md) has the design decisions.
 | [import-refilled-collection](import-refilled-collection.md) | A checkpoint outlived its rows in a refilled collection | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
 | [import-twice-interrupted](import-twice-interrupted.md) | A second interruption forgot unacknowledged rows | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
 | [import-drained-pipe](import-drained-pipe.md) | A checkpoint's check drained a pipe | Fixed |
-| [import-overload-after-disconnection](import-overload-after-disconnection.md) | Overload ended an import after a broken connection | Fixed |
+| [import-overload-after-disconnection](import-overload-after-disconnection.md) | Overload ended an import after a broken connection | Superseded by [import-resent-written-rows](import-resent-written-rows.md) |
 | [import-late-batch-new-cache](import-late-batch-new-cache.md) | A killed import's late batch reverted rows; since the fix, no import starts without a meta quorum | Documented |
 | [import-partial-sample](import-partial-sample.md) | One stored sample key kept a stale checkpoint | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
 | [import-partition-above-success-marker](import-partition-above-success-marker.md) | A `_SUCCESS` marker hid an outer partition | Fixed |
@@ -412,3 +412,10 @@ The [journal](../README.md) has the design decisions.
 | [dev-copy-shares-store](dev-copy-shares-store.md) | A copied `dev` directory shared its original's store, and nodes outlived `dev` | Fixed |
 | [facet-after-aborted-read](facet-after-aborted-read.md) | A corrupt term file failed concurrent facet counts | Fixed |
 | [stale-gateway-refuses-valid-search](stale-gateway-refuses-valid-search.md) | A gateway without meta nodes called valid searches invalid | Fixed |
+| [import-skipped-unwritten-rows](import-skipped-unwritten-rows.md) | A repeated import skipped rows that it had never written | Fixed |
+| [import-missing-checkpoint](import-missing-checkpoint.md) | A repeated import took a missing checkpoint for a first import | Fixed |
+| [import-rewrote-known-rows](import-rewrote-known-rows.md) | A repeated import wrote known rows again | Fixed |
+| [import-resent-written-rows](import-resent-written-rows.md) | An overloaded import wrote rows twice | Fixed |
+| [import-records-memory](import-records-memory.md) | Listing import records exhausted a meta node's memory | Fixed |
+| [import-duckdb-null-array](import-duckdb-null-array.md) | A null array of DuckDB shifted the values of later rows | Fixed |
+| [import-unannotated-parquet-types](import-unannotated-parquet-types.md) | Times of arrow-rs and bool8 columns were imported as numbers | Fixed |
