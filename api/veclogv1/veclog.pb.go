@@ -4481,7 +4481,7 @@ func (x *GetWriteTicketRequest) GetCollection() string {
 type GetWriteTicketResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	WriteTicket *WriteTicket           `protobuf:"bytes,1,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
-	// Every gateway accepts a write that has both a request_id and a producer. It is true from feature version 6.
+	// Every gateway accepts a write that has both a request_id and a producer. It is true from feature version 6. gRPC only.
 	AcceptsProducerWithRequestId bool `protobuf:"varint,2,opt,name=accepts_producer_with_request_id,json=acceptsProducerWithRequestId,proto3" json:"accepts_producer_with_request_id,omitempty"`
 	unknownFields                protoimpl.UnknownFields
 	sizeCache                    protoimpl.SizeCache

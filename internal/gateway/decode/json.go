@@ -171,7 +171,8 @@ func isAbsentFromBody(fields protoreflect.FieldDescriptors, name protoreflect.Na
 // IsGRPCOnly reports whether a field is absent from JSON.
 func IsGRPCOnly(name protoreflect.Name) bool {
 	switch name {
-	case ExactIntegersFieldName, "exact_integer", "float16_vector", "bfloat16_vector", "use_attributes_json", "attributes_json", "use_stored_vectors", "stored_vector", "stored_vector_type":
+	case ExactIntegersFieldName, "exact_integer", "float16_vector", "bfloat16_vector", "use_attributes_json", "attributes_json", "use_stored_vectors", "stored_vector", "stored_vector_type",
+		"accepts_producer_with_request_id":
 		return true
 	default:
 		return false

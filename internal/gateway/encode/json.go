@@ -27,6 +27,10 @@ func MarshalJSON(response proto.Message) ([]byte, error) {
 		return encodeWriteResponse(written), nil
 	} else if count, isCount := response.(*veclogv1.CountResponse); isCount {
 		return encodeCountResponse(count)
+	} else if issued, isTicket := response.(*veclogv1.GetWriteTicketResponse); isTicket {
+		// Callers copy the members of this response into a write, so it has no other member.
+		ticket, err := responseOptions.Marshal(issued.WriteTicket)
+		return []byte(`{"write_ticket":` + string(ticket) + "}"), err
 	}
 	return responseOptions.Marshal(response)
 }
