@@ -65,6 +65,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [write-identity](write-identity.md) | Binding a write to one collection and payload | Current |
 | [one-write-identity](one-write-identity.md) | Refusing ambiguous writes instead of fencing each form | Current |
 | [client-key-fence](client-key-fence.md) | Fencing an abandoned row before its key is written again | Current |
+| [abandoned-calls](abandoned-calls.md) | Fencing every kind of abandoned call, and keeping request IDs through outages | Current |
 | [search-fan-out](search-fan-out.md) | The cost of a search outside the scan | Current |
 | [search-overload](search-overload.md) | Refusing searches before they queue | Current |
 | [hedged-reads](hedged-reads.md) | Reads around a silent query node | Current |

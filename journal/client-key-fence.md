@@ -1,5 +1,7 @@
 # Fencing an abandoned row in a shared client
 
+[A later design](abandoned-calls.md) supersedes what this entry says of request IDs and deletes by filter.
+
 ## The problem
 
 A client fences a write that it has abandoned through the lowest pending sequence of its next write. While another thread's older write is pending, that sequence stays below the abandoned one.

@@ -45,7 +45,7 @@ New tickets therefore hold an ID that no collection has. Such a gateway ignores 
 
 - A plain caller needs one more lookup, and through an alias one for each call. A ticket used to follow a switch by itself.
 - A plain caller whose API key covers only an alias gets 403 for a call that was in flight at a switch, instead of a new ticket.
-- A write without a ticket that waited in a paused gateway for over 5 minutes is a new write again. The deleted detector had covered this one delay, and no link or proxy.
+- A write without a ticket that waited in a paused gateway for over 5 minutes is a new write again. The deleted detector had covered this one delay, and no link or proxy. It has since been [restored](bugs/paused-gateway-without-ticket.md).
 - A delete by filter with a `request_id` takes one more commit than before, for the binding.
 
 ## Details of the write calls

@@ -419,3 +419,12 @@ The [journal](../README.md) has the design decisions.
 | [import-records-memory](import-records-memory.md) | Listing import records exhausted a meta node's memory | Fixed |
 | [import-duckdb-null-array](import-duckdb-null-array.md) | A null array of DuckDB shifted the values of later rows | Fixed |
 | [import-unannotated-parquet-types](import-unannotated-parquet-types.md) | Times of arrow-rs and bool8 columns were imported as numbers | Fixed |
+| [abandoned-call-not-fenced](abandoned-call-not-fenced.md) | An abandoned call undid the same client's later write | Fixed |
+| [paused-gateway-without-ticket](paused-gateway-without-ticket.md) | A write without a ticket applied again after its gateway's pause | Fixed |
+| [refused-resends-apply-twice](refused-resends-apply-twice.md) | Refused resends let a request ID expire | Open |
+| [filter-delete-retry-age](filter-delete-retry-age.md) | A delete by filter ignored its retry age | Fixed |
+| [python-long-call-resend](python-long-call-resend.md) | The resend of a long Python call wrote its first rows again | Fixed |
+| [python-scan-versions](python-scan-versions.md) | Python's scan with vectors returned no versions | Fixed |
+| [reembed-late-write](reembed-late-write.md) | reembed.py revived a row, or kept a higher version | Fixed |
+| [openapi-nulls](openapi-nulls.md) | Responses violated the OpenAPI file | Fixed |
+| [without-retries-waits](without-retries-waits.md) | A write with WithoutRetries waited in the client | Fixed |
