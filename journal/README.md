@@ -189,7 +189,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [gateway-retirement](gateway-retirement.md) | Retiring a gateway without proof of its exit | Current |
 | [catalog-transactions](catalog-transactions.md) | Transactions, expiry and fences for catalog changes | Current |
 | [bulk-transfer](bulk-transfer.md) | Ordered parallel import, and export | Current |
-| [import-row-checkpoint](import-row-checkpoint.md) | A repeated import skips rows by checksum; one fence instead of two | Partly superseded by [import-history](import-history.md) |
+| [import-row-checkpoint](import-row-checkpoint.md) | A repeated import skips rows by checksum; one fence instead of two | Superseded by [import-history](import-history.md) |
 | [import-history](import-history.md) | A repeated import writes each row once, or stops | Current |
 | [import-inputs](import-inputs.md) | Reading the files that common tools write | Current |
 
