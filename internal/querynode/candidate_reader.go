@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sync/semaphore"
 
@@ -19,6 +20,9 @@ const (
 	candidateBatchSize = 4096
 	// A further worker pays off for candidatesPerWorker rows, which take a few milliseconds.
 	candidatesPerWorker = 16384
+	// workerByteCount is about the stack of a worker, and batchByteCount the buffers of a candidateBatch.
+	workerByteCount = 16 << 10
+	batchByteCount  = candidateBatchSize * int64(unsafe.Sizeof(replica.StoredRow{})+unsafe.Sizeof(termindex.RowID(0)))
 )
 
 // candidateBatch is live candidates of a lookup, and the buffers of one worker.
@@ -65,27 +69,40 @@ func newCandidateReader(lookup *termLookup, visit func(*candidateBatch) error) *
 
 // readInParallel uses up to maxWorkerCount cores of job. sharedCores is nil, or has a unit for each core that the reads which use it may hold.
 func (r *candidateReader) readInParallel(ctx context.Context, job *scheduler.Job, maxWorkerCount int, sharedCores *semaphore.Weighted) error {
-	readBatch := func(batch *candidateBatch) (isDone bool, err error) {
+	memory := getReadMemory(ctx)
+	readBatch := func() (isDone bool, _ error) {
 		if sharedCores != nil {
 			if err := sharedCores.Acquire(ctx, 1); err != nil {
 				return false, err
 			}
 			defer sharedCores.Release(1)
 		}
-		if batch.core, err = job.AcquireCore(ctx); err != nil {
+		core, err := job.AcquireCore(ctx)
+		if err != nil {
 			return false, err
 		}
-		defer batch.core.Release()
+		defer core.Release()
+		// A worker that waits for a core between two batches holds no buffers.
+		if !memory.charge(batchByteCount) {
+			return false, errReadMemoryExhausted
+		}
+		defer memory.release(batchByteCount)
+		batch := candidateBatchPool.Get().(*candidateBatch)
+		defer batch.release()
+		batch.core = core
 		return r.readBatch(ctx, batch)
 	}
 	workerCount := min(maxWorkerCount, 1+int(r.lookup.estimateCandidateCount()/candidatesPerWorker))
+	stacks := memoryCharge{memory: memory}
+	defer stacks.release()
+	if !stacks.growTo(int64(workerCount) * workerByteCount) {
+		return errReadMemoryExhausted
+	}
 	return replica.GuardReads(r.lookup.iterateViews(), func() error {
 		return parallel.Workers{Count: workerCount}.RunEach(ctx, workerCount, func(int) error {
 			defer r.discardWork()
-			batch := candidateBatchPool.Get().(*candidateBatch)
-			defer batch.release()
 			for {
-				if isDone, err := readBatch(batch); isDone || err != nil {
+				if isDone, err := readBatch(); isDone || err != nil {
 					return err
 				}
 			}
@@ -97,7 +114,6 @@ func (r *candidateReader) readBatch(ctx context.Context, batch *candidateBatch) 
 	if err := ctx.Err(); err != nil {
 		return false, err
 	}
-	clear(batch.rows)
 	runs, isDone := r.takeWork(batch)
 	batch.isSelected, batch.verifier = len(runs) == 0, newFieldVerifier(batch.core, len(runs) > 0)
 	if batch.isSelected && r.lookup.omitsSelectedRows {

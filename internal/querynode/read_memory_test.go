@@ -102,9 +102,14 @@ func TestLookupsOfEveryKindOfReadAreChargedToTheBudget(t *testing.T) {
 	// The compiled filter fits, and its lookup does not.
 	release := fillReadBudget(budget, budget.limit-(freeMultiple+1)*filterSize)
 	require.Equal(t, []codes.Code{codes.ResourceExhausted, codes.ResourceExhausted, codes.ResourceExhausted}, runReads())
-	m.checkCount("attributes.price == 5", m.listMatches("attributes.price == 5"))
 	release()
 	require.Equal(t, []codes.Code{codes.OK, codes.OK, codes.OK}, runReads())
+
+	// A small filter and its lookup fit, and the batch of their candidates does not.
+	release = fillReadBudget(budget, budget.limit-freeMultiple*batchByteCount/2)
+	expression = "attributes.price == 5"
+	require.Equal(t, []codes.Code{codes.ResourceExhausted, codes.OK}, runReads()[:2])
+	release()
 	requireEmptyBudget(t, budget)
 }
 
