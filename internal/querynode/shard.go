@@ -9,6 +9,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/headpoll"
@@ -40,8 +41,8 @@ type servedShard struct {
 	isCorrupt atomic.Bool
 	// loadError is nil unless the latest load or handoff failed.
 	loadError atomic.Pointer[error]
-	// builtTextIndexID is the ID of the latest text index that a readiness check has found complete.
-	builtTextIndexID atomic.Uint64
+	// builtTextIndex is the latest text index that a readiness check has found complete, or nil.
+	builtTextIndex atomic.Pointer[metapb.TextIndex]
 
 	// mutex guards the fields below and the stores to publishedView, applied and freshTime. Its holder does no I/O, except to
 	// fault in a stored key.

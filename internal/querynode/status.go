@@ -60,14 +60,14 @@ func (n *queryNode) checkShardsLoaded(context.Context) (err error) {
 // isRebuildingTextIndex reports whether the shard has yet to complete a text index that serves searches. A large shard becomes
 // fresh before that, and fails those searches meanwhile. The small gaps that memory pressure leaves later do not count.
 func (s *servedShard) isRebuildingTextIndex(indexes *collectionIndexSet) bool {
-	index := indexes.textIndex.Load()
-	if !index.GetIsReady() || s.builtTextIndexID.Load() == index.Id {
+	index, built := indexes.textIndex.Load(), s.builtTextIndex.Load()
+	if !index.GetIsReady() || built.GetId() == index.Id && built.AnalyzerVersion == index.AnalyzerVersion {
 		return false
 	}
 	if indexes.terms.GetBuiltTextIndexID(s.id.Index, s.applied.Load()) != index.Id {
 		return true
 	}
-	s.builtTextIndexID.Store(index.Id)
+	s.builtTextIndex.Store(index)
 	return false
 }
 

@@ -12,8 +12,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/analyzer"
 )
 
 func (f *fixture) searchText(request *querypb.SearchRequest) []*querypb.Hit {
@@ -85,6 +87,11 @@ func TestNodeIsNotReadyWhileItRebuildsAReadyTextIndex(t *testing.T) {
 	require.NoError(t, f.node.checkShardsLoaded(t.Context()), "no search depends on the index yet")
 	require.NoError(t, f.meta.Catalog.MarkTextIndexReady(t.Context(), f.schema.Id, indexID))
 	f.waitUntil("the node is not ready", func() bool { return f.node.checkShardsLoaded(t.Context()) != nil })
+	require.ErrorContains(t, f.node.checkShardsLoaded(t.Context()), "building its text index")
+	// A node that was paused during a rebuild has found the same index complete, with its earlier words.
+	for shardIndex := range uint32(testShardCount) {
+		f.getShard(shardIndex).builtTextIndex.Store(&metapb.TextIndex{Id: indexID, AnalyzerVersion: uint32(analyzer.OriginalVersion)})
+	}
 	require.ErrorContains(t, f.node.checkShardsLoaded(t.Context()), "building its text index")
 	finishBuild()
 	require.NoError(t, f.node.checkShardsLoaded(t.Context()))

@@ -428,3 +428,5 @@ The [journal](../README.md) has the design decisions.
 | [reembed-late-write](reembed-late-write.md) | reembed.py revived a row, or kept a higher version | Fixed |
 | [openapi-nulls](openapi-nulls.md) | Responses violated the OpenAPI file | Fixed |
 | [without-retries-waits](without-retries-waits.md) | A write with WithoutRetries waited in the client | Fixed |
+| [ready-without-rebuilt-words](ready-without-rebuilt-words.md) | A paused query node was ready without a rebuilt text index | Fixed |
+| [excluded-keywords-cost](excluded-keywords-cost.md) | Excluding 200 keywords read the collection 200 times | Fixed |
