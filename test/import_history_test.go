@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -64,6 +65,26 @@ func TestImportHistoryFollowsACollectionToItsSuccessors(t *testing.T) {
 		require.NoError(t, err, output)
 		require.Equal(t, []string{"added"}, listStoredKeys(t, otherCluster, "photos", "added", "deleted"))
 	}
+}
+
+func TestImportHistorySurvivesARecovery(t *testing.T) {
+	t.Parallel()
+	cluster, path := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1}), filepath.Join(t.TempDir(), "rows.jsonl")
+	createSmallCollection(t, cluster.Client, "photos", 1)
+	require.NoError(t, os.WriteFile(path, []byte(`{"key": "a", "vector": [1]}`), 0o600))
+	cluster.KillNodes("log-1")
+	require.NoError(t, buildImportCommand(t, t.TempDir(), "photos", path, cluster.GetGRPCAddresses()[0]).Run())
+	cluster.KillNodes("log-2")
+	cluster.DeleteNodeData("log-1")
+	require.NoError(t, cluster.LaunchNode("log-1"))
+	_, err := runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
+
+	repeat := buildImportCommand(t, t.TempDir(), "photos", path, cluster.GetGRPCAddresses()[0])
+	repeat.Stderr = nil
+	output, err := repeat.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "pass --skip-rows")
 }
 
 func TestImportOutlastsAnOverloadAfterADisconnection(t *testing.T) {

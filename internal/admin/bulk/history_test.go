@@ -10,6 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 const ambiguityError = "pass --ambiguous-rows"
@@ -167,4 +168,27 @@ func TestInterruptedImportOfValuesThatReturnNeedsNoFlag(t *testing.T) {
 		require.NoError(t, r.runImport())
 		require.Zero(t, r.writeCount)
 	}
+}
+
+func TestRepeatFindsLostRowsAfterOtherWritesHavePassedTheirPositions(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.collection.ShardCount = 1
+	r.writePart(0, formatLine("a", 1))
+	require.NoError(t, r.runImport())
+	// The cluster returns to a state in which it has the run, but not its row.
+	r.components, r.loggedKeys = map[string]float32{}, nil
+	r.setRow("other", 1)
+	err := r.runImport()
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, err != nil || r.writeCount == 1) })
+}
+
+func TestRepeatWithoutItsCheckpointStopsAfterTheHistoryHasLostItsRun(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLine("a", 1))
+	require.NoError(t, r.runImport())
+	r.deleteRows("a")
+	// A full history removes its earliest runs.
+	r.runs, r.options.CheckpointDirectory = nil, t.TempDir()
+	err := r.runImport()
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
 }
