@@ -10,3 +10,5 @@ A log node that lagged can still accept the old disk, and then has the copy with
 **Cost.** One commit by each log node for each save of its copy, which delays the save by at most 250 ms. It needs feature version 6.
 
 **Tests.** `TestLogNodesRefuseAnOldMetaDiskWhoseRevisionHasCaughtUp` and `TestRebuildTakesTheCopyThatLacksNoChange`.
+
+**A regression.** The first version also required the marker of meta nodes that had been bootstrapped again. A log node could then wait instead of exiting with its remedy, which `TestMetadataIsRecoveredFromTheLogDisksAlone` showed in one of two runs.

@@ -84,7 +84,8 @@ func (g *historyGuard) getMarker() (marker *metapb.HistoryMarker, isLacking bool
 func (g *historyGuard) checkMarker(marker *metapb.HistoryMarker, answer history, value []byte) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	isOwnGeneration := answer.clusterID == cmp.Or(g.seen.clusterID, g.floor.clusterID) && answer.generation == marker.Generation
+	// The marker belongs to the cluster of the stored copy, also if the meta nodes have been bootstrapped again.
+	isOwnGeneration := answer.clusterID == cmp.Or(g.floor.clusterID, g.seen.clusterID) && answer.generation == marker.Generation
 	if !isOwnGeneration || hasMarker(value, marker) {
 		g.lacksMarker = false
 		return nil
