@@ -232,7 +232,8 @@ func (l *Lists) writeEntry(state *listState, named reference, entry *ivf.ListEnt
 		*l.layout.getLink(state.pages[index/pageRowCount], index%pageRowCount) = entry.Link
 	}
 	l.codebook.PutEntry(l.layout.getListBlock(state, index), index%ivf.BlockRowCount, entry.Scanned)
-	if !l.isSecondEntry(state, index) {
+	// FinishSettling can rewrite a list of a replaced extension, whose index the codebook may lack. Such a list is about to be freed.
+	if !l.isSecondEntry(state, index) && int(entry.List) < l.codebook.ListCount() {
 		state.outliers.addNorm(l.codebook.MeasureOutlier(entry))
 	}
 	if l.codebook.IsDrifted(entry.List, entry.Scanned) {

@@ -56,6 +56,25 @@ func TestFewQueriesMissTheirNeighborsAmongLargeShoots(t *testing.T) {
 	}
 }
 
+// Such a query is remote, but varies in the same directions as the members of a group. See journal/bugs/closed-groups-of-remote-queries.md.
+func TestQueriesBetweenTightShootsOpenTheirGroups(t *testing.T) {
+	t.Parallel()
+	const dimension, rowCount, queryCount = 768, 60_000, 3000
+	c := newCorpus(t, newLargeShootSet(dimension, rowCount, queryCount), vector.Space{Dimension: dimension, Metric: vector.Cosine}, rowCount, rowCount)
+	w, missedCount := c.newWorkload(t, queryCount, 10, ""), 0
+	w.setCalibration(postings.Calibration{ThresholdOffset: -1, UsualProbeCount: 100})
+	for index, query := range w.queries {
+		query.TargetRecall = defaultTarget
+		// Identical rows share the error of one code, whether or not their group is opened.
+		nearest, isIdentical := w.expected[index][0], w.expected[index][0].Distance == w.expected[index][1].Distance
+		if hits := c.searchNodes(t, query, 1, &searchTotals{}); !isIdentical && hits[0].Distance > nearest.Distance {
+			missedCount++
+		}
+	}
+	t.Logf("%d of %d searches missed their nearest row", missedCount, queryCount)
+	require.Less(t, float64(missedCount)/queryCount, 0.006)
+}
+
 // The last quarter of the rows follows the training and the calibration. See journal/bugs/recall-among-large-shoots.md.
 func TestRecallHoldsUnderDotAmongLaterShootsOfUnequalNorms(t *testing.T) {
 	t.Parallel()

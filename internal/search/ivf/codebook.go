@@ -72,6 +72,8 @@ type Codebook struct {
 	medianListRadius, wideListRadius float32
 	// meanSquaredListRadius weighs all lists equally.
 	meanSquaredListRadius float64
+	// referencePoints is empty unless the metric is L2.
+	referencePoints []referencePoint
 }
 
 // ListCount returns the number of lists, which is at least 1.
@@ -85,7 +87,8 @@ func (c *Codebook) GetByteCount() (byteCount int64) {
 		byteCount = c.earlier.GetByteCount()
 	}
 	return byteCount + int64(2*len(c.gate)+3*len(c.basis)+len(c.offsets)+len(c.nodes)*int(unsafe.Sizeof(node{}))+len(c.children)*int(unsafe.Sizeof(childRange{}))+
-		len(c.childBlocks[distanceObjective])+len(c.childBlocks[dotObjective])+4*(len(c.center)+len(c.axis.direction)+len(c.rotation.signs)))
+		len(c.childBlocks[distanceObjective])+len(c.childBlocks[dotObjective])+4*(len(c.center)+len(c.axis.direction)+len(c.rotation.signs))+
+		4*len(c.referencePoints)*c.getOwnListCount())
 }
 
 func (c *Codebook) getListNode(list uint32) uint32 {
@@ -155,6 +158,7 @@ func newCodebook(quantizer quantizer, nodes []node, offsets []int8, childCounts 
 		c.meanSquaredListRadius += float64(list.radius*list.radius) / float64(c.getOwnListCount())
 	}
 	c.deriveOutlierRadii()
+	c.deriveReferencePoints()
 	return c
 }
 

@@ -57,6 +57,8 @@ func (l layout) getMaxSharedRatio() float64 { return float64(int(64) >> (2 * (l.
 // getScannedSize returns the size of the part of an entry that a block holds.
 func (l layout) getScannedSize() int { return entryHeaderSize + l.getCodeSize() }
 
+func (l layout) getCode(entry []byte) []byte { return entry[entryHeaderSize:l.getScannedSize()] }
+
 func (l layout) getFirstEntrySize() int { return l.getScannedSize() + l.sketchSize }
 
 // SketchSize returns the size in bytes of a sketch. It is a multiple of 8, and 0 if estimates need no refinement.

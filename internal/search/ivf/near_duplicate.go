@@ -32,7 +32,9 @@ const (
 	// Real near-duplicates differ in the directions in which queries vary too, which multiplies that deviation by anisotropyFactor.
 	anisotropyFactor = 1.4
 	// remoteGroupShare of that applies to a remote query, which lies mostly in directions in which the rows do not vary.
-	remoteGroupShare = 0.45
+	// That holds up to remoteGroupCosine with the group, as for a text among images. The share then grows in proportion to the cosine,
+	// because a query that only lacks near rows varies as the rows do (journal/bugs/closed-groups-of-remote-queries.md).
+	remoteGroupShare, remoteGroupCosine = 0.45, 0.3
 )
 
 // Comparer finds near-duplicates among the entries of one list, without their vectors. It is safe for concurrent use.
@@ -136,15 +138,16 @@ func (m *Comparer) estimateHeadCosine(left, right []byte) float64 {
 	if m.book.componentCount >= minAngleComponentCount {
 		return estimateCosine(left[m.signOffset:], right[m.signOffset:])
 	}
+	left, right = m.book.getCode(left), m.book.getCode(right)
 	return m.book.computeLevelDot(left, right) / math.Sqrt(m.book.computeLevelDot(left, left)*m.book.computeLevelDot(right, right))
 }
 
-// computeLevelDot returns the dot product of the levels of two entries.
+// computeLevelDot returns the dot product of the levels of two codes, whose bit counts may differ.
 func (l layout) computeLevelDot(left, right []byte) float64 {
 	planeSize, sum := l.componentCount/8, 0
-	for leftPlane := range l.bitCount {
-		for rightPlane := range l.bitCount {
-			differenceCount := countDifferentBits(left[entryHeaderSize+leftPlane*planeSize:][:planeSize], right[entryHeaderSize+rightPlane*planeSize:])
+	for leftPlane := 0; leftPlane*planeSize < len(left); leftPlane++ {
+		for rightPlane := 0; rightPlane*planeSize < len(right); rightPlane++ {
+			differenceCount := countDifferentBits(left[leftPlane*planeSize:][:planeSize], right[rightPlane*planeSize:])
 			sum += (l.componentCount - 2*differenceCount) << (leftPlane + rightPlane)
 		}
 	}
@@ -281,7 +284,9 @@ func (r GroupRadius) ScaleToMemberCount(memberCount int) GroupRadius {
 func (q *Query) getGroupWeight(layerIndex uint8, distance float32) float64 {
 	weight := q.book.getGroupCosine() * q.layers[layerIndex].convertRadius(1) * anisotropyFactor * getAssumptionScale(q.errorMargin)
 	if q.layers[layerIndex].magnification != 1 {
-		weight *= remoteGroupShare
+		// Only unit vectors are magnified.
+		cosine := 1 - float64(distance)/(2*q.book.getDistanceScale())
+		weight *= min(remoteGroupShare*max(cosine/remoteGroupCosine, 1), 1)
 	}
 	if q.book.space.Metric == vector.Dot {
 		return weight

@@ -7,7 +7,7 @@ import (
 )
 
 // An outlier is a row so far from the centroid of its list that the list's rank says nothing about the row's distance from a query. It is
-// an isolated row, for which training makes no list, or a row unlike those of the training (journal/index-outliers.md).
+// an isolated row, for which training makes no list, a row unlike those of the training (journal/index-outliers.md), or an inner row.
 const (
 	// The squared residual of an outlier exceeds outlierResidualRatio times the squared radius of its list. That radius counts as at least the median
 	// of all lists, and as at most their wideListQuantile, because a list that consists of outliers has a large radius.
@@ -35,10 +35,11 @@ func (c *Codebook) MeasureOutlier(entry *ListEntry) GroupRadius {
 		return squaredNorm > outlierResidualRatio*(float64(float64(radius)*float64(radius))+float64(usualTail*usualTail))
 	}
 	// The first test spares a usual row the cache miss of the second.
-	if !exceedsRadius(book.medianListRadius) || !exceedsRadius(min(book.nodes[book.getListNode(entry.List)].radius, book.wideListRadius)) {
-		return 0
+	isFar := exceedsRadius(book.medianListRadius) && exceedsRadius(min(book.nodes[book.getListNode(entry.List)].radius, book.wideListRadius))
+	if norm := math.Sqrt(squaredNorm); isFar || book.isInnerRow(entry, norm) {
+		return NewGroupRadius(saturateFloat32(norm))
 	}
-	return NewGroupRadius(saturateFloat32(math.Sqrt(squaredNorm)))
+	return 0
 }
 
 // EstimateOutlierDistance returns a distance that the outliers of list are assumed to exceed, if the distance of its centroid is at least

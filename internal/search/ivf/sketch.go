@@ -137,10 +137,15 @@ func (t *tailEstimator) setErrorModel(book *Codebook, usualSquaredNorm, squaredN
 	t.cosineMargin = computeMargin(sketchVariance, max(float64(book.MaxNorm), math.Sqrt(squaredNorm)))
 }
 
+// estimateCosine compares the query's tail with that of the row with sketch.
+func (t *tailEstimator) estimateCosine(k *kernel, sketch []byte) float64 {
+	return float64((t.maxAgreement - float64(2*k.sumDifferences(sketch, &t.levels))) * t.cosineUnit)
+}
+
 // computeCorrection returns what to add to the score that a scan has estimated. With an error margin, it is negative for a
 // tail that is more parallel than the scan assumes, such as that of a near-duplicate.
 func (t *tailEstimator) computeCorrection(k *kernel, sketch []byte) float64 {
-	cosine := float64((t.maxAgreement - float64(2*k.sumDifferences(sketch, &t.levels))) * t.cosineUnit)
+	cosine := t.estimateCosine(k, sketch)
 	norm := expandBfloat16(binary.LittleEndian.Uint16(sketch))
 	// The tails of two new topics can lie in one subspace, so a long tail is not assumed to be unrelated.
 	if cosine < t.significantCosine && norm <= maxShrunkTailRatio*t.bound.usualNorm {
