@@ -37,4 +37,4 @@ The usual assumption that two residuals are independent fails here, because both
 The table stayed empty on the generator with and without a new topic, on shoots of text embeddings, on rows derived from those, and on CLIP images, so their searches read exactly what they did before.
 Among large shoots, a query near a stored row reads 0.3% more entries. The further scan is limited to as many entries as the search has read already, or 8,192.
 
-With 768 dimensions, large shoots have 0.5% of poor searches with and without the change. Most of those misses are in the query's first list, so their cause is in the rescoring. It was not found.
+With 768 dimensions, large shoots have 0.5% of poor searches with and without the change. Most of those misses are in the query's first list, so their cause is in the rescoring. It was [found later](bugs/closed-groups-of-remote-queries.md), as was a [kind of outlier with a usual residual](bugs/recall-of-short-rows.md).

@@ -15,6 +15,7 @@ Independent tests (model-run) left these open, for a target of 0.95 unless state
 ## The effort follows the measured recall
 
 An *effort level* halves the share of the neighbors that query nodes may miss: a gateway asks for 0.975 instead of 0.95 at level 1, and for an exact scan at level 6. Each kind of search has its own level.
+[Classes of searches](recall-classes.md) have since replaced those kinds, and large collections [no longer reach a scan](bugs/recall-feedback-causes-scans.md).
 The loop uses only `target_recall` and the hits, so it holds for any engine, and for query nodes of the previous release.
 
 | Question | Choice | Alternatives, decided on paper |
