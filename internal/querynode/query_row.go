@@ -34,6 +34,25 @@ func findQueryRow(key string, queryVector []float32, shards []*servedShard, shar
 	return row
 }
 
+// readStoredVector returns a copy of the current vector of key, or defaultVector if served lacks that row or is unreadable.
+func readStoredVector(served *servedShard, key string, defaultVector []float32) ([]float32, error) {
+	view, positions, isReadable := served.acquireView([]string{key})
+	if !isReadable {
+		return defaultVector, nil
+	}
+	defer view.Release()
+	stored := defaultVector
+	err := replica.GuardReads(slices.Values([]*replica.View{&view}), func() error {
+		row, exists := (&queryRow{key: key, position: positions[0], applied: view.Applied()}).findInView(&view)
+		if !exists {
+			return nil
+		}
+		stored = slices.Clone(row.GetVector())
+		return new(replica.RowVerifier).VerifyRow(row)
+	})
+	return stored, err
+}
+
 // isOutdated reports whether the searched view of the row's shard lacks the key, or has another vector for it. getView takes an index
 // of coverage.Shards. It may be called on a nil row.
 func (r *queryRow) isOutdated(coverage *querypb.Coverage, getView func(index int) *replica.View) bool {

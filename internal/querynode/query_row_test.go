@@ -8,6 +8,23 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
+func TestSearchWithTheStoredVectorIgnoresAnOutdatedOne(t *testing.T) {
+	f, key := newFixture(t).startNode(), makeKey(0, 0)
+	f.insertRow(makeKey(0, 1), 1)
+	f.insertRow(key, 2)
+	f.requireCurrentRows()
+	request := &querypb.SearchRequest{Selection: f.selectHeads(testTimeout), Key: key, Vector: makeVector(1), TopK: 1, UsesStoredVector: true}
+	response, err := f.node.Search(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, []any{false, makeVector(2), key}, []any{response.IsQueryVectorOutdated, response.QueryVector, response.Hits[0].Key})
+
+	f.deleteRow(key)
+	f.requireCurrentRows()
+	response, err = f.node.Search(t.Context(), request)
+	require.NoError(t, err)
+	require.True(t, response.IsQueryVectorOutdated)
+}
+
 func TestSearchByKeyReportsOnlyAChangedVectorOrADelete(t *testing.T) {
 	f, key := newFixture(t).startNode(), makeKey(0, 0)
 	for _, testCase := range []struct {

@@ -83,11 +83,22 @@ func (n *queryNode) answerSearch(ctx context.Context, request *querypb.SearchReq
 		return nil, err
 	}
 	query.deadline, _ = ctx.Deadline()
-	query.row = findQueryRow(request.Key, query.Vector, shards, collection.schema.ShardCount)
-	if request.Reranking != nil {
-		return n.runReranking(ctx, collection, shards, new(query), request.Reranking)
+	if request.UsesStoredVector {
+		if query.Vector, err = readStoredVector(shards[0], request.Key, query.Vector); err != nil {
+			return nil, convertCorruption(err)
+		}
 	}
-	return n.runSearch(ctx, collection.indexes, shards, query)
+	query.row = findQueryRow(request.Key, query.Vector, shards, collection.schema.ShardCount)
+	var response *querypb.SearchResponse
+	if request.Reranking != nil {
+		response, err = n.runReranking(ctx, collection, shards, new(query), request.Reranking)
+	} else {
+		response, err = n.runSearch(ctx, collection.indexes, shards, query)
+	}
+	if err == nil && request.UsesStoredVector {
+		response.QueryVector = query.Vector
+	}
+	return response, err
 }
 
 // StreamSearches implements querypb.QueryServer.

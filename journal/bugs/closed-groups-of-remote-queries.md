@@ -18,4 +18,4 @@
 
 The full slack was not chosen, because it would also open more groups for texts among images. Real embeddings were not measured.
 
-**Test.** `TestQueriesBetweenTightShootsOpenTheirGroups`. Before the fix, 30 to 35 of its 3,000 searches missed their nearest row.
+**Test.** `TestQueriesBetweenTightShootsOpenTheirGroups`. Before the fix, 30 to 35 of its 3,000 searches missed their nearest row, and after it 6 to 11.

@@ -9,4 +9,4 @@ A second read after the search was rejected: comparing vectors misses a change a
 
 **Tests.** `TestSearchByKeyReportsOnlyAChangedVectorOrADelete`, `TestSearchByKeyStartsAgainIfItsVectorIsOutdated`. The original case now has 0 of 1,047.
 
-**Cost.** One key lookup. A search whose row gets a new vector during every attempt times out. An older query node makes no check.
+**Cost.** One key lookup. A search whose row got a new vector during every attempt timed out, until [a later fix](search-by-hot-key-never-ends.md). An older query node makes no check.

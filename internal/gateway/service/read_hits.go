@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -78,6 +79,8 @@ type hitRead struct {
 	asksForAllHits bool
 	// reranking replaces that of query. It is nil exactly if that is.
 	reranking *querypb.Reranking
+	// earlierResponses cover the shards that this read omits, and are merged with its own.
+	earlierResponses []nodeHits
 	// hits is the merge of the latest responses.
 	hits []*querypb.Hit
 	// nearestHits and mayOmitMatches are those of searchResult.
@@ -114,7 +117,7 @@ func (h *hitRead) buildRequest(selection *querypb.Selection) *querypb.SearchRequ
 	request := &querypb.SearchRequest{
 		Selection: selection, PackedVector: h.packedVector, Text: query.Text, Reranking: h.reranking, Key: query.Key, TopK: uint32(topK),
 		Filter: query.Filter, MaxDistance: query.MaxDistance, GroupBy: query.GroupBy, GroupSize: query.GroupSize,
-		Exact: query.Exact || !h.hasIndex, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground,
+		Exact: query.Exact || !h.hasIndex, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground, UsesStoredVector: query.UsesStoredVector,
 		IncludeVector: query.IncludeVector, OutputAttributes: query.OutputAttributes, OmitAttributes: query.OmitAttributes,
 	}
 	if h.packedVector == nil {
@@ -125,7 +128,7 @@ func (h *hitRead) buildRequest(selection *querypb.Selection) *querypb.SearchRequ
 
 // mergeResponses is a fanout.Query.Refine.
 func (h *hitRead) mergeResponses(responses []nodeHits) fanout.SendFunc[nodeHits] {
-	if h.reranking != nil {
+	if responses = append(slices.Clip(responses), h.earlierResponses...); h.reranking != nil {
 		return h.mergeCandidates(responses)
 	}
 	lists := make([]hitList, len(responses))
@@ -141,15 +144,26 @@ func (h *hitRead) mergeResponses(responses []nodeHits) fanout.SendFunc[nodeHits]
 	return h.sendCall
 }
 
-// findBestHits returns the topK nearest rows of read.Shards, which only an exact query may limit. It ignores the selection and the
+// findBestHits returns the topK nearest rows of read.Shards. It ignores the selection and the
 // top_k of query. The caller may also set the Rows, ExpectedWait and IsRefusable of read.
 // With query.Reranking, topK is the length of each ranking, and the result has its hit_count best hits.
 func (r *reader) findBestHits(ctx context.Context, route *fanout.ReadRoute, query *querypb.SearchRequest, topK int, read fanout.Query[nodeHits]) (searchResult, error) {
-	// With group_by, other nodes can hold nearer rows of the groups of all of a node's hits. The rankings of candidates have no groups.
-	isGrouped := query.GroupBy != "" && query.Reranking == nil
+	hits := r.newHitRead(route, query, topK, len(read.Shards))
+	read.Refine = hits.mergeResponses
+	responses, position, err := r.readHits(ctx, route, hits, read)
+	return hits.buildResult(responses, position), err
+}
+
+// hasGroupedRanking reports whether query nodes apply the group_by of query. The rankings of candidates have no groups.
+func hasGroupedRanking(query *querypb.SearchRequest) bool {
+	return query.GroupBy != "" && query.Reranking == nil
+}
+
+func (r *reader) newHitRead(route *fanout.ReadRoute, query *querypb.SearchRequest, topK, shardCount int) *hitRead {
 	hits := &hitRead{
-		query: query, topK: topK, shardCount: len(read.Shards), hasIndex: r.hasIndex(route),
-		asksForAllHits: isGrouped || query.Reranking.GetRanksAllMatches(), reranking: query.Reranking,
+		query: query, topK: topK, shardCount: shardCount, hasIndex: r.hasIndex(route), reranking: query.Reranking,
+		// With group_by, other nodes can hold nearer rows of the groups of all of a node's hits.
+		asksForAllHits: hasGroupedRanking(query) || query.Reranking.GetRanksAllMatches(),
 	}
 	// A node would round the vector to the stored type anyway, so the smaller encoding changes no result. A search by text may have none.
 	if len(query.Vector) > 0 && r.Catalog.GetState().FeatureVersion >= feature.Version5 {
@@ -157,12 +171,22 @@ func (r *reader) findBestHits(ctx context.Context, route *fanout.ReadRoute, quer
 			hits.packedVector = route.Space.Type.AppendEncoded(nil, query.Vector)
 		}
 	}
-	read.Send, read.StartInStream, read.Refine, read.IsBackground = hits.sendCall, hits.startCallInStream, hits.mergeResponses, query.IsBackground
-	if read.UsesIndex = r.usesIndex(route, query.Exact); read.UsesIndex && !isGrouped {
+	return hits
+}
+
+// readHits sends the calls of hits to read.Shards.
+func (r *reader) readHits(ctx context.Context, route *fanout.ReadRoute, hits *hitRead, read fanout.Query[nodeHits]) (_ []nodeHits, position string, _ error) {
+	query := hits.query
+	read.Send, read.StartInStream, read.IsBackground = hits.sendCall, hits.startCallInStream, query.IsBackground
+	if read.UsesIndex = r.usesIndex(route, query.Exact); read.UsesIndex && !hasGroupedRanking(query) && len(read.Shards) == len(route.AllShards) {
 		read.AcceptsProbeSet, read.QueryHash = true, xxhash.Sum64(vector.AsBytes(query.Vector))
 	}
-	responses, position, err := fanout.ReadShards(ctx, r.Reader, route, read)
-	result := searchResult{hits: hits.hits, nearestHits: hits.nearestHits, position: position, mayOmitMatches: hits.mayOmitMatches, isScanned: true}
+	return fanout.ReadShards(ctx, r.Reader, route, read)
+}
+
+// buildResult takes the responses of the latest merge.
+func (h *hitRead) buildResult(responses []nodeHits, position string) searchResult {
+	result := searchResult{hits: h.hits, nearestHits: h.nearestHits, position: position, mayOmitMatches: h.mayOmitMatches, isScanned: true}
 	var planningWait time.Duration
 	for _, response := range responses {
 		result.isApproximate = result.isApproximate || response.IsApproximate
@@ -173,5 +197,5 @@ func (r *reader) findBestHits(ctx context.Context, route *fanout.ReadRoute, quer
 			planningWait = result.queueWait
 		}
 	}
-	return result, err
+	return result
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
@@ -37,6 +38,8 @@ type validSearch struct {
 	text *parsedText
 	// isInBatch prevents a refusal by a query node, after which the client would repeat the whole batch.
 	isInBatch bool
+	// usesStoredVector is set once a search by key has found its vector outdated. See findHitsOfStoredVector.
+	usesStoredVector bool
 }
 
 func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest) (*encode.Rows, error) {
@@ -93,6 +96,7 @@ func (r *reader) runSearch(ctx context.Context, route *fanout.ReadRoute, request
 		if response, position, err := r.attemptSearch(ctx, route, request, gate); !errors.Is(err, errQueryVectorOutdated) {
 			return response, position, err
 		}
+		request.usesStoredVector = r.Catalog.GetState().FeatureVersion >= feature.Version6
 	}
 }
 
@@ -138,9 +142,12 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 		if request.Profile {
 			ctx, trace = fanout.StartTrace(ctx)
 		}
-		best, err = r.findBestHits(ctx, route, query, int(query.TopK), fanout.Query[nodeHits]{
-			Shards: route.AllShards, Rows: reservation, ExpectedWait: permit.ExpectedWait, IsRefusable: !request.isInBatch,
-		})
+		read := fanout.Query[nodeHits]{Shards: route.AllShards, Rows: reservation, ExpectedWait: permit.ExpectedWait, IsRefusable: !request.isInBatch}
+		if request.usesStoredVector {
+			best, err = r.findHitsOfStoredVector(ctx, route, query, read)
+		} else {
+			best, err = r.findBestHits(ctx, route, query, int(query.TopK), read)
+		}
 		return err
 	}
 	// After a panic, too, the search must leave the gate's queue.
@@ -152,7 +159,8 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 	if best.isQueryVectorOutdated {
 		return nil, "", errQueryVectorOutdated
 	}
-	if r.usesIndex(route, query.Exact) {
+	// With usesStoredVector, query may have another vector than the one that was searched for.
+	if r.usesIndex(route, query.Exact) && !request.usesStoredVector {
 		answer := best.buildAnswer(int(query.TopK))
 		answer.Effort = effort
 		r.RecallMeter.RecordSearch(route.Schema.Id, query, answer)

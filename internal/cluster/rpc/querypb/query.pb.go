@@ -431,6 +431,9 @@ type SearchRequest struct {
 	Key string `protobuf:"bytes,21,opt,name=key,proto3" json:"key,omitempty"`
 	// From feature version 5 on, this replaces vector. It has the encoding of a stored vector of the collection.
 	PackedVector []byte `protobuf:"bytes,22,opt,name=packed_vector,json=packedVector,proto3" json:"packed_vector,omitempty"`
+	// The selection is only the shard of key, and the node replaces the vector with the current one of that row, if it exists.
+	// It requires feature version 6.
+	UsesStoredVector bool `protobuf:"varint,23,opt,name=uses_stored_vector,json=usesStoredVector,proto3" json:"uses_stored_vector,omitempty"`
 	// Without a vector, the hits are the best matches of this, and the distance of each is its negated score.
 	Text *TextQuery `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
 	// If set, top_k is the length of each ranking, and group_by only sets Hit.group.
@@ -579,6 +582,13 @@ func (x *SearchRequest) GetPackedVector() []byte {
 		return x.PackedVector
 	}
 	return nil
+}
+
+func (x *SearchRequest) GetUsesStoredVector() bool {
+	if x != nil {
+		return x.UsesStoredVector
+	}
+	return false
 }
 
 func (x *SearchRequest) GetText() *TextQuery {
@@ -991,6 +1001,8 @@ type SearchResponse struct {
 	IsQueryVectorOutdated bool `protobuf:"varint,5,opt,name=is_query_vector_outdated,json=isQueryVectorOutdated,proto3" json:"is_query_vector_outdated,omitempty"`
 	// A node of feature version 4 reports none.
 	Cost *SearchCost `protobuf:"bytes,7,opt,name=cost,proto3" json:"cost,omitempty"`
+	// With uses_stored_vector: the vector that the node has searched for.
+	QueryVector []float32 `protobuf:"fixed32,8,rep,packed,name=query_vector,json=queryVector,proto3" json:"query_vector,omitempty"`
 	// With reranking, hits are in no order.
 	Candidates    *Candidates `protobuf:"bytes,40,opt,name=candidates,proto3" json:"candidates,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1065,6 +1077,13 @@ func (x *SearchResponse) GetIsQueryVectorOutdated() bool {
 func (x *SearchResponse) GetCost() *SearchCost {
 	if x != nil {
 		return x.Cost
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetQueryVector() []float32 {
+	if x != nil {
+		return x.QueryVector
 	}
 	return nil
 }
@@ -3494,7 +3513,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\vlacks_lists\x18\x04 \x01(\bR\n" +
 	"lacksLists\x12\x15\n" +
 	"\x06lag_ms\x18\x05 \x01(\rR\x05lagMs\x123\n" +
-	"\tprobe_set\x18\x06 \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSet\"\x9c\x05\n" +
+	"\tprobe_set\x18\x06 \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSet\"\xca\x05\n" +
 	"\rSearchRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x13\n" +
@@ -3513,7 +3532,8 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x0eearlier_top_ks\x18\r \x03(\rR\fearlierTopKs\x12#\n" +
 	"\ris_background\x18\x14 \x01(\bR\fisBackground\x12\x10\n" +
 	"\x03key\x18\x15 \x01(\tR\x03key\x12#\n" +
-	"\rpacked_vector\x18\x16 \x01(\fR\fpackedVector\x12+\n" +
+	"\rpacked_vector\x18\x16 \x01(\fR\fpackedVector\x12,\n" +
+	"\x12uses_stored_vector\x18\x17 \x01(\bR\x10usesStoredVector\x12+\n" +
 	"\x04text\x18\x1e \x01(\v2\x17.veclog.query.TextQueryR\x04text\x125\n" +
 	"\treranking\x18( \x01(\v2\x17.veclog.query.RerankingR\trerankingB\x0f\n" +
 	"\r_max_distance\"m\n" +
@@ -3548,14 +3568,15 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x06vector\x18\x04 \x01(\fR\x06vector\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\fR\x05group\x12\x1a\n" +
 	"\bposition\x18\a \x01(\x04R\bposition\x12\x14\n" +
-	"\x05score\x18\b \x01(\x01R\x05scoreJ\x04\b\x06\x10\a\"\xdd\x02\n" +
+	"\x05score\x18\b \x01(\x01R\x05scoreJ\x04\b\x06\x10\a\"\x80\x03\n" +
 	"\x0eSearchResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
 	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\x12%\n" +
 	"\x0eis_approximate\x18\x03 \x01(\bR\risApproximate\x12\"\n" +
 	"\rqueue_wait_ns\x18\x04 \x01(\x04R\vqueueWaitNs\x127\n" +
 	"\x18is_query_vector_outdated\x18\x05 \x01(\bR\x15isQueryVectorOutdated\x12,\n" +
-	"\x04cost\x18\a \x01(\v2\x18.veclog.query.SearchCostR\x04cost\x128\n" +
+	"\x04cost\x18\a \x01(\v2\x18.veclog.query.SearchCostR\x04cost\x12!\n" +
+	"\fquery_vector\x18\b \x03(\x02R\vqueryVector\x128\n" +
 	"\n" +
 	"candidates\x18( \x01(\v2\x18.veclog.query.CandidatesR\n" +
 	"candidatesJ\x04\b\x06\x10\a\"\xbf\x01\n" +

@@ -149,6 +149,7 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.OmitAttributes = m.OmitAttributes
 	r.IsBackground = m.IsBackground
 	r.Key = m.Key
+	r.UsesStoredVector = m.UsesStoredVector
 	r.Text = m.Text.CloneVT()
 	r.Reranking = m.Reranking.CloneVT()
 	if rhs := m.Vector; rhs != nil {
@@ -330,6 +331,11 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Hits = tmpContainer
+	}
+	if rhs := m.QueryVector; rhs != nil {
+		tmpContainer := make([]float32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.QueryVector = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1448,6 +1454,9 @@ func (this *SearchRequest) EqualVT(that *SearchRequest) bool {
 	if string(this.PackedVector) != string(that.PackedVector) {
 		return false
 	}
+	if this.UsesStoredVector != that.UsesStoredVector {
+		return false
+	}
 	if !this.Text.EqualVT(that.Text) {
 		return false
 	}
@@ -1668,6 +1677,15 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 	}
 	if !this.Cost.EqualVT(that.Cost) {
 		return false
+	}
+	if len(this.QueryVector) != len(that.QueryVector) {
+		return false
+	}
+	for i, vx := range this.QueryVector {
+		vy := that.QueryVector[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.Candidates.EqualVT(that.Candidates) {
 		return false
@@ -3317,6 +3335,18 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.UsesStoredVector {
+		i--
+		if m.UsesStoredVector {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.PackedVector) > 0 {
 		i -= len(m.PackedVector)
 		copy(dAtA[i:], m.PackedVector)
@@ -3854,6 +3884,16 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if len(m.QueryVector) > 0 {
+		for iNdEx := len(m.QueryVector) - 1; iNdEx >= 0; iNdEx-- {
+			f1 := math.Float32bits(float32(m.QueryVector[iNdEx]))
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f1))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.QueryVector)*4))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.Cost != nil {
 		size, err := m.Cost.MarshalToSizedBufferVT(dAtA[:i])
@@ -6420,6 +6460,9 @@ func (m *SearchRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UsesStoredVector {
+		n += 3
+	}
 	if m.Text != nil {
 		l = m.Text.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6594,6 +6637,9 @@ func (m *SearchResponse) SizeVT() (n int) {
 	if m.Cost != nil {
 		l = m.Cost.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.QueryVector) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.QueryVector)*4)) + len(m.QueryVector)*4
 	}
 	if m.Candidates != nil {
 		l = m.Candidates.SizeVT()
@@ -9032,6 +9078,26 @@ func (m *SearchRequest) UnmarshalVT(dAtA []byte) error {
 				m.PackedVector = []byte{}
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesStoredVector", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesStoredVector = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Text", wireType)
@@ -10209,6 +10275,60 @@ func (m *SearchResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.QueryVector = append(m.QueryVector, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.QueryVector) == 0 {
+					m.QueryVector = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.QueryVector = append(m.QueryVector, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueryVector", wireType)
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Candidates", wireType)
@@ -17523,6 +17643,26 @@ func (m *SearchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PackedVector = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesStoredVector", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesStoredVector = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Text", wireType)
@@ -18703,6 +18843,60 @@ func (m *SearchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.QueryVector = append(m.QueryVector, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.QueryVector) == 0 {
+					m.QueryVector = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.QueryVector = append(m.QueryVector, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueryVector", wireType)
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Candidates", wireType)
