@@ -140,6 +140,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [index-outliers](index-outliers.md) | Finding the rows that lie far from the centroid of their list | Current |
 | [rescoring-by-bounds](rescoring-by-bounds.md) | How many vectors a search reads, also for texts among images | Current |
 | [recall-metering-in-batches](recall-metering-in-batches.md) | Measuring recall without evicting the page cache | Current |
+| [recall-classes](recall-classes.md) | Measuring and correcting the recall of deep, reranked and own-target searches, and beside updates | Current |
 | [recall-feedback](recall-feedback.md) | Raising the effort after a measured miss, calibrating before a scale-out, and training after a misfit | Current |
 | [index-filters](index-filters.md) | Attribute signatures in the lists | Superseded by [filter-planner](filter-planner.md) |
 | [index-speed](index-speed.md) | The profile and roofline of one search | Current |

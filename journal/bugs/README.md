@@ -430,3 +430,10 @@ The [journal](../README.md) has the design decisions.
 | [without-retries-waits](without-retries-waits.md) | A write with WithoutRetries waited in the client | Fixed |
 | [ready-without-rebuilt-words](ready-without-rebuilt-words.md) | A paused query node was ready without a rebuilt text index | Fixed |
 | [excluded-keywords-cost](excluded-keywords-cost.md) | Excluding 200 keywords read the collection 200 times | Fixed |
+| [hybrid-groups-truncated](hybrid-groups-truncated.md) | A grouped hybrid search returned half of its hits | Fixed |
+| [truncated-rank-by-claims-exact](truncated-rank-by-claims-exact.md) | A truncated `rank_by` said that it was exact | Fixed |
+| [recall-meter-hides-misses](recall-meter-hides-misses.md) | The recall meter hid or ignored the misses of four kinds of search | Fixed |
+| [recall-feedback-causes-scans](recall-feedback-causes-scans.md) | Recall feedback could turn searches into exact scans at any size | Fixed |
+| [recall-of-short-rows](recall-of-short-rows.md) | Under `l2`, the index missed a few short rows | Fixed |
+| [closed-groups-of-remote-queries](closed-groups-of-remote-queries.md) | Among large shoots, a few searches lost most neighbors in rescoring | Fixed |
+| [search-by-hot-key-never-ends](search-by-hot-key-never-ends.md) | A search by a frequently rewritten key repeated until its deadline | Fixed |
