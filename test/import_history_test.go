@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -70,17 +71,17 @@ func TestImportHistoryFollowsACollectionToItsSuccessors(t *testing.T) {
 func TestImportHistorySurvivesARecovery(t *testing.T) {
 	t.Parallel()
 	cluster, path := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1}), filepath.Join(t.TempDir(), "rows.jsonl")
-	createSmallCollection(t, cluster.Client, "photos", 1)
+	name := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1}).Name
 	require.NoError(t, os.WriteFile(path, []byte(`{"key": "a", "vector": [1]}`), 0o600))
 	cluster.KillNodes("log-1")
-	require.NoError(t, buildImportCommand(t, t.TempDir(), "photos", path, cluster.GetGRPCAddresses()[0]).Run())
+	require.NoError(t, buildImportCommand(t, t.TempDir(), name, path, cluster.GetGRPCAddresses()[0]).Run())
 	cluster.KillNodes("log-2")
 	cluster.DeleteNodeData("log-1")
 	require.NoError(t, cluster.LaunchNode("log-1"))
 	_, err := runRecover(t, cluster, "--accept-data-loss")
 	require.NoError(t, err)
 
-	repeat := buildImportCommand(t, t.TempDir(), "photos", path, cluster.GetGRPCAddresses()[0])
+	repeat := buildImportCommand(t, t.TempDir(), name, path, cluster.GetGRPCAddresses()[0])
 	repeat.Stderr = nil
 	output, err := repeat.CombinedOutput()
 	require.Error(t, err)
