@@ -71,3 +71,10 @@ The first version gave a record 1 s. On a link of 8 kB/s a request takes 14 s, a
 - A write with a request ID stores a 24-byte parent in each shard, and takes one more commit while its client has an unfenced write. It now holds back the lowest pending sequence, as in Python it always did.
 - A Python call with a request ID and N requests makes about log2(N) lookups first, and up to as many small writes every 10 s and at its end.
 - A request that succeeded after an earlier, failing one of the same Python call is not in the record. It can be forgotten up to one `timeout` before the 5 minutes end.
+
+Plain writes showed no cost beyond the noise of a loaded machine. These are three alternating runs of `veclog bench peak --duration 8s --rows-per-s 8000 --single-row-fraction 1 --searches-per-s 0`:
+
+| Build | Cores of the generator | Cores of the gateways | Median acknowledgement |
+|---|---|---|---|
+| 7578b9bf | 0.60, 0.69, 0.66 | 0.46, 0.53, 0.51 | 7.1, 4.7, 4.8 ms |
+| With these changes | 0.62, 0.60, 0.76 | 0.46, 0.45, 0.56 | 6.3, 5.7, 4.8 ms |
