@@ -13,6 +13,7 @@ The last column has one run of each original case, **before the engine was fixed
 
 **Cost.** A sample now needs a second exact search if any of its neighbors was written, where a changed hit was needed before. Beside inserts, that can halve the rate of samples with many hits.
 Each class takes its own turn, so an application with several classes gets fewer samples of each. The meter's share of the CPU is unchanged.
+Choosing the effort of a search and counting it takes 360-500 ns instead of 160-170, in three alternating runs on a loaded machine.
 
 **Tests.** `TestMissesAreReportedAndCorrectedInEveryClass`, `TestFrequentSearchesOfAnotherClassDoNotHideAMiss`, `TestEffortFollowsTheRecallOfCallersThatChangeTheirHits` and `TestRecallOfRerankedSearchesIsMeasured`.
 They take their misses from a model or a low target, and none from a fault of the engine.
