@@ -160,7 +160,7 @@ class SearchResult:
     distances: NDArray[np.float32]
     attributes: list[Attributes]
     position: str
-    # False if the index was used or the rows for rank_by reached candidate_count, so that the hits may omit a better row.
+    # False if the hits may omit a better row: the index was used, or the rows for rank_by reached candidate_count.
     exact: bool = True
     # With include_vector, one row for each of `keys`.
     vectors: NDArray[np.float32] | None = None
