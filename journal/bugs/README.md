@@ -437,3 +437,21 @@ The [journal](../README.md) has the design decisions.
 | [recall-of-short-rows](recall-of-short-rows.md) | Under `l2`, the index missed a few short rows | Fixed |
 | [closed-groups-of-remote-queries](closed-groups-of-remote-queries.md) | Among large shoots, a few searches lost most neighbors in rescoring | Fixed |
 | [search-by-hot-key-never-ends](search-by-hot-key-never-ends.md) | A search by a frequently rewritten key repeated until its deadline | Fixed |
+| [hung-query-disk](hung-query-disk.md) | A query node with a hung disk kept its reads | Open |
+| [log-leader-without-meta](log-leader-without-meta.md) | A log node keeps leading without meta nodes | Open |
+| [log-leader-without-new-connections](log-leader-without-new-connections.md) | A log node keeps leading although it accepts no connection | Open |
+| [stalled-training-downloads](stalled-training-downloads.md) | Stalled downloads on one flush node block a training | Open |
+| [ready-without-service](ready-without-service.md) | Nodes that serve nothing pass `/readyz` | Open |
+| [alert-ignores-caller-timeouts](alert-ignores-caller-timeouts.md) | An alert ignores HTTP calls that end at their caller's timeout | Open |
+| [segment-downloads-restart](segment-downloads-restart.md) | Slow or stalled segment downloads restart at offset 0 | Open |
+| [credential-process-hangs](credential-process-hangs.md) | A hung `credential_process` stops all S3 requests | Open |
+| [aws-profile-syntax](aws-profile-syntax.md) | Valid AWS profiles are misread | Open |
+| [meta-peers-use-http-proxy](meta-peers-use-http-proxy.md) | Meta nodes send their replication to `HTTP_PROXY` | Open |
+| [proxy-403-stops-meta-nodes](proxy-403-stops-meta-nodes.md) | A proxy's 403 makes meta nodes give up intact disks | Open |
+| [stalled-meta-peer-connections](stalled-meta-peer-connections.md) | Meta nodes never replace connections that a proxy has stalled | Open |
+| [corrupt-manifest-stops-rebuild](corrupt-manifest-stops-rebuild.md) | One corrupt manifest copy stops the rebuild of all metadata | Open |
+| [rebuild-after-second-bootstrap](rebuild-after-second-bootstrap.md) | A log node of a second bootstrap blocks the rebuild | Open |
+| [recover-hangs-after-rebuild](recover-hangs-after-rebuild.md) | `recover` hangs after a rebuild of the metadata | Open |
+| [status-names-useless-remedy](status-names-useless-remedy.md) | The status names `declare-lost` where only `recover` helps | Open |
+| [quarantine-fills-log-disk](quarantine-fills-log-disk.md) | A quarantined WAL keeps the space that its replacement needs | Open |
+| [intact-zones-wait](intact-zones-wait.md) | Two intact zones wait for an operator | Open |
