@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -95,4 +96,28 @@ func TestRebuildOfTheMetadataOutlastsALogNodeOfASecondBootstrap(t *testing.T) {
 	})
 	// A refusal that names another step than a repeat is a valid result.
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, fmt.Sprint(err), "run this command again") })
+}
+
+func TestDeclarationReachesLogNodesAtNewAddresses(t *testing.T) {
+	t.Parallel()
+	cluster := startZoneCluster(t, devcluster.Config{QueryNodeCount: 1, FlushNodeCount: 1}, nil)
+	restartingFaults["power loss"](cluster)
+	cluster.launchNodes("meta-0", "meta-2")
+	for _, node := range cluster.SelectNodes("log-0", "log-2") {
+		process := exec.CommandContext(t.Context(), node.Command[0], slices.Concat(node.Command[1:], []string{"--listen-address", "127.0.0.1:0"})...)
+		require.NoError(t, process.Start())
+		t.Cleanup(func() { _ = process.Wait() }) // Reports the kill.
+	}
+
+	var output string
+	var err error
+	harness.WaitUntil(t, "a meta node answers", func() bool {
+		output, err = cluster.runDeclareLost("--zone", "b", "--accept-data-loss", "--timeout", "15s")
+		return err == nil || !strings.Contains(err.Error(), "no meta node answers")
+	})
+	// With a timeout above 30 s, the command exits with 0 instead, while the log nodes still wait.
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		require.NoError(t, err)
+		require.Contains(t, output, "The other log nodes vote again")
+	})
 }

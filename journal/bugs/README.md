@@ -455,3 +455,7 @@ The [journal](../README.md) has the design decisions.
 | [status-names-useless-remedy](status-names-useless-remedy.md) | The status names `declare-lost` where only `recover` helps | Open |
 | [quarantine-fills-log-disk](quarantine-fills-log-disk.md) | A quarantined WAL keeps the space that its replacement needs | Open |
 | [intact-zones-wait](intact-zones-wait.md) | Two intact zones wait for an operator | Open |
+| [rebuild-exceeds-timeout](rebuild-exceeds-timeout.md) | A rebuild of 1,000 collections exceeds its timeout on S3 | Open |
+| [declaration-uses-old-addresses](declaration-uses-old-addresses.md) | `declare-lost` calls the former addresses of log nodes | Open |
+| [learner-misses-rebuild](learner-misses-rebuild.md) | A meta node that is catching up misses a rebuild | Open |
+| [large-packets-stop-seals](large-packets-stop-seals.md) | A node that loses only large packets stops seals | Open |
