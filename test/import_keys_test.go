@@ -14,13 +14,14 @@ import (
 
 func TestEmptyKeyPrefixReplacesNoRow(t *testing.T) {
 	t.Parallel()
-	cluster, path := harness.StartCluster(t, devcluster.Config{}), filepath.Join(t.TempDir(), "rows.jsonl")
+	cluster := harness.StartCluster(t, devcluster.Config{})
 	cluster.CreateCollection(client.Collection{Name: "photos", Dimension: 1, ShardCount: 1})
-	importRow := func(line string) error {
+	importRow := func(name, line string) error {
+		path := filepath.Join(t.TempDir(), name)
 		require.NoError(t, os.WriteFile(path, []byte(line), 0o600))
 		_, err := cluster.RunCommand("import", "photos", path, "--key-prefix", "")
 		return err
 	}
-	require.NoError(t, importRow(`{"vector": [1]}`))
-	require.ErrorContains(t, importRow(`{"vector": [2]}`), "already has another row")
+	require.NoError(t, importRow("first.jsonl", `{"vector": [1]}`))
+	require.ErrorContains(t, importRow("second.jsonl", `{"vector": [2]}`), "already has another row")
 }

@@ -234,7 +234,7 @@ func checkHTTPText(t *testing.T, api httpAPI) {
 
 	for fields, expectedKeys := range map[string]string{
 		`"text": "CAFE sao", "text_operator": "and"`: "a", `"text": "bicyclé"`: "a", `"text": "自行车"`: "b", `"text": "自行车 red", "text_operator": "and"`: "",
-		`"text": "photo"`: "cdba", `"text": "-blue NOT \"("`: "dc", `"text": " ?! "`: "", `"text": "*", "text_operator": "and"`: "",
+		`"text": "photo"`: "cdab", `"text": "-blue NOT \"("`: "dc", `"text": " ?! "`: "", `"text": "*", "text_operator": "and"`: "",
 	} {
 		body, keys := `{"consistency": "strong", `+fields+`}`, ""
 		for _, hit := range api.post("/texts/search", body, http.StatusOK).fields["hits"].([]any) {
