@@ -16,7 +16,8 @@ import (
 // to declare-lost. An entry without a command applies to all commands.
 var commandLineFlags = []string{
 	"--accept-data-loss", "--force", "--purge", "--yes", "--remove", "--stopped", "--new-target", "--rotate-authority", "--switch-alias",
-	"--replace", "--skip-rows", "--unacknowledged-rows", "declare-lost --zone", "delete --filter", "restore --collection",
+	"--replace", "--skip-rows", "--unacknowledged-rows", "--ambiguous-rows",
+	"create --retention", "declare-lost --zone", "delete --filter", "restore --collection", "update --set",
 }
 
 func isCommandLineFlag(command *cobra.Command, flagName string) bool {

@@ -36,6 +36,8 @@ func TestDestructiveFlagsIgnoreTheEnvironment(t *testing.T) {
 		{"collection drop", "purge", "true", false}, {"collection drop", "yes", "true", false}, {"collection drop", "address", "a:1", true},
 		{"collection promote", "force", "true", false}, {"drain", "stopped", "true", false},
 		{"delete", "filter", "true", false}, {"count", "filter", "true", true},
+		{"import", "ambiguous-rows", "write", false}, {"update", "set", "{}", false},
+		{"snapshot create", "retention", "1h", false}, {"snapshot schedule", "retention", "1h", true},
 	} {
 		t.Run(test.command+" --"+test.flag, func(t *testing.T) {
 			command, _, err := newRootCommand().Find(strings.Fields(test.command))
