@@ -73,6 +73,43 @@ func TestRebuildTakesLaterSettingsAliasesAndSnapshotsFromTheStore(t *testing.T) 
 	require.Len(t, scanRowsByKey(t, c, "copy"), 10)
 }
 
+func TestRebuildKeepsOnlyTheLastSnapshotOfAName(t *testing.T) {
+	t.Parallel()
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}
+	photos := cluster.CreateCollection(client.Collection{Name: "photos", ShardCount: 1})
+	documents := map[string][]byte{}
+	replaceSnapshot := func(name string, firstKey uint64) {
+		for _, path := range listMatches(t, cluster.DataDirectory, "objects/snapshots/photos."+name+".*") {
+			data, err := os.ReadFile(path)
+			require.NoError(t, err)
+			documents[path] = data
+		}
+		requireCommand(t, cluster.Cluster, "snapshot", "delete", "photos", name)
+		photos.InsertKeys(firstKey, firstKey+10)
+		requireCommand(t, cluster.Cluster, "snapshot", "create", "photos", name)
+	}
+	requireCommand(t, cluster.Cluster, "snapshot", "create", "photos", "before")
+	requireCommand(t, cluster.Cluster, "snapshot", "create", "photos", "after")
+	replaceSnapshot("before", 0)
+	cluster.rebuildWithoutChanges(func() {
+		replaceSnapshot("after", 10)
+		// The flush nodes have not deleted the former documents yet.
+		cluster.KillNodes("flush")
+		require.Len(t, documents, 2)
+		for path, data := range documents {
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+		}
+	})
+
+	snapshots, err := cluster.Client.ListSnapshots(t.Context(), "photos")
+	require.NoError(t, err)
+	require.Len(t, snapshots, 2)
+	for name, rowCount := range map[string]int{"before": 10, "after": 20} {
+		requireCommand(t, cluster.Cluster, "restore", "--collection", "photos", "--snapshot", name, "--as", name)
+		require.Len(t, scanRowsByKey(t, cluster.Client, name), rowCount)
+	}
+}
+
 func TestRebuildTakesLaterWriteStatesFromTheLogs(t *testing.T) {
 	t.Parallel()
 	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}

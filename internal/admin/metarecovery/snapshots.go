@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -26,11 +27,23 @@ func (c *Cluster) recoverSnapshots(ctx context.Context, draft *metastore.Recover
 	for _, key := range keys {
 		latestKeys[key.ID] = key
 	}
+	// A name is unique among the snapshots of a collection name, so all but the last snapshot with it have been deleted.
+	createTimes := map[[2]string]int64{}
+	for _, record := range draft.State.CollectionSnapshots {
+		createTimes[[2]string{record.GetSchema().Name, record.Name}] = record.CreateUnixMs
+	}
+	for _, key := range keys {
+		name := [2]string{key.CollectionName, key.Name}
+		createTimes[name] = max(createTimes[name], key.CreateUnixMillis)
+	}
+	maps.DeleteFunc(latestKeys, func(_ uint64, key bucket.SnapshotKey) bool {
+		return key.CreateUnixMillis < createTimes[[2]string{key.CollectionName, key.Name}]
+	})
 	for _, record := range draft.State.ListCollectionSnapshots(func(record *metapb.CollectionSnapshot) bool { return record.IsComplete }) {
 		// The record of a drop keeps all objects of its collection, which may still be restored without the document.
 		if _, isStored := latestKeys[record.Id]; !isStored && record.Kind != metapb.SnapshotKind_SNAPSHOT_KIND_DROP {
 			draft.DeleteSnapshot(record)
-			plan.Risks = append(plan.Risks, fmt.Sprintf("Snapshot %q of %q is no longer in the object store, so it is removed.", record.Name, record.GetSchema().Name))
+			plan.Risks = append(plan.Risks, fmt.Sprintf("Snapshot %q of %q is no longer in the object store or has been replaced, so it is removed.", record.Name, record.GetSchema().Name))
 		}
 	}
 	slices.SortStableFunc(keys, func(left, right bucket.SnapshotKey) int {
@@ -70,7 +83,7 @@ func (c *Cluster) recoverSnapshot(ctx context.Context, draft *metastore.Recovery
 		if record == nil {
 			record = newSnapshotRecord(key, snapshot.Settings)
 			if record.RetentionMs == 0 {
-				addRisk("is kept, but its retention is lost, so it stays until you run `veclog snapshot delete`.")
+				addRisk("is kept without its retention, and may be one that was deleted. It stays until you run `veclog snapshot delete`.")
 			}
 		}
 		if record.ExpireUnixMs, record.ExpiryTimer = 0, nil; record.RetentionMs > 0 {
