@@ -2,6 +2,8 @@ package test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +40,31 @@ func TestSearchesByARewrittenKeyUseOneOfItsVectors(t *testing.T) {
 		}
 		require.NoError(t, <-isDone)
 	}
+}
+
+// The content of all candidates would exceed the limit of a response.
+func TestSearchByARewrittenKeyReadsOnlyTheContentOfItsHits(t *testing.T) {
+	const rowCount = 4600
+	c := startPhotoCluster(t, nil).Client
+	_, err := c.CreateCollection(t.Context(), client.Collection{Name: "large", Dimension: 1, Metric: "l2", ShardCount: 1})
+	require.NoError(t, err)
+	rows, body := []client.Row{{Key: "moving", Vector: []float32{0}}}, strings.Repeat("x", 16_000)
+	for index := range rowCount {
+		rows = append(rows, client.Row{Key: fmt.Sprint(index), Vector: []float32{float32(index)}, Attributes: map[string]any{"body": body}})
+	}
+	for batch := range slices.Chunk(rows, 500) {
+		insertRows(t, c, "large", batch...)
+	}
+	isDone := make(chan error, 1)
+	go func() {
+		var err error
+		for index := 0; index < 500 && err == nil; index++ {
+			_, err = c.Insert(t.Context(), "large", []client.Row{{Key: "moving", Vector: []float32{float32(index)}}})
+		}
+		isDone <- err
+	}()
+	for len(isDone) == 0 {
+		require.Len(t, searchHits(t, c, "large", client.Query{Key: "moving", TopK: 3, RankBy: "-distance", CandidateCount: rowCount}), 3)
+	}
+	require.NoError(t, <-isDone)
 }
