@@ -91,6 +91,15 @@ func TestStandbyFollowsOnlyTheSuccessorOfItsSource(t *testing.T) {
 	require.Len(t, scanRowsByKey(t, c.Client, "by_alias"), 10)
 }
 
+func TestMirrorStopsAtASuccessorWithOtherAttributeTypes(t *testing.T) {
+	t.Parallel()
+	c, _ := startAliasedSource(t)
+	follower := startMirror(t, c, "photos", "standby")
+	follower.waitUntilCaughtUp()
+	switchAlias(t, c, "v1", "v2", "--attribute-types", "time=timestamp")
+	require.ErrorContains(t, follower.waitForExit(), "drop the target, or keep its types")
+}
+
 func TestStandbyReceivesLaterIndexSettings(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, smallClusterConfig)

@@ -52,6 +52,7 @@ func checkTargetSchema(source, target, requested client.Collection) error {
 	describeMismatch := func(setting string, actual, expected any) error {
 		return fmt.Errorf("target %q exists with %s %v, expected %v; drop it, or choose another name", target.Name, setting, actual, expected)
 	}
+	followsSwitch := slices.Contains(source.PredecessorIDs, target.WriteState.PeerID)
 	switch {
 	case target.Name != requested.Name && target.WriteState.Mode != client.Standby && source.WriteState.PeerID != target.ID:
 		return fmt.Errorf("target %q is an alias of %q, which is not a standby; %s", requested.Name, target.Name, writestate.DemotionRemedy)
@@ -59,10 +60,12 @@ func checkTargetSchema(source, target, requested client.Collection) error {
 		return describeMismatch("dimension", target.Dimension, source.Dimension)
 	case target.Metric != source.Metric:
 		return describeMismatch("metric", target.Metric, source.Metric)
-	case requested.VectorType == "" && target.VectorType != source.VectorType && target.VectorType != client.Float32 &&
-		slices.Contains(source.PredecessorIDs, target.WriteState.PeerID):
+	case requested.VectorType == "" && target.VectorType != source.VectorType && target.VectorType != client.Float32 && followsSwitch:
 		return fmt.Errorf("target %q has the vector_type %s, and the successor %q of its source has %s; drop the target, or pass --vector-type %[2]s to round the vectors",
 			target.Name, target.VectorType, source.Name, source.VectorType)
+	case requested.AttributeTypes == nil && !maps.Equal(target.AttributeTypes, source.AttributeTypes) && followsSwitch:
+		return fmt.Errorf("target %q has the attribute_types %v, and the successor %q of its source has %v; drop the target, or keep its types with --attribute-types",
+			target.Name, target.AttributeTypes, source.Name, source.AttributeTypes)
 	case target.ShardCount != cmp.Or(requested.ShardCount, target.ShardCount):
 		return describeMismatch("shard_count", target.ShardCount, requested.ShardCount)
 	case target.VectorType != cmp.Or(requested.VectorType, target.VectorType):
