@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -52,6 +55,30 @@ func TestRecallOfRerankedSearchesIsMeasured(t *testing.T) {
 		require.Equal(collect, []int{queryCount, queryCount}, []int{byKind.Unfiltered.SampleCount, byKind.Filtered.SampleCount})
 		require.InDeltaSlice(collect, []float64{rankByRecall, hybridRecall}, []float64{byKind.Unfiltered.Recall, byKind.Filtered.Recall}, 1e-5)
 	}, 2*time.Minute, 50*time.Millisecond)
+}
+
+// A switch describes the indexes of a fenced collection and of a standby while writes wait.
+func TestDescriptionOfAStandbyIndexWaitsForNoRecall(t *testing.T) {
+	config := buildIndexConfig(1)
+	config.GatewayCount, config.ExtraFlags["gateway"] = 1, []string{"--recall-cpu-share=1"}
+	c := startSyntheticCollection(t, config, client.Collection{})
+	c.writeRows(0, trainingRowCount, c.generator.FillRow)
+	c.waitForNewCodebook(nil)
+	requireCommand(t, c.cluster, "collection", "demote", c.Name)
+	c.cluster.AddFaults("query", faults.Rule{Point: scheduler.FaultReadStep, Action: faults.Delay, Delay: time.Minute})
+	c.cluster.RestartNodes("gateway")
+
+	// The timeout is below the wait for a recall, and all attempts end before the delayed measurement does.
+	var index client.Index
+	err := context.DeadlineExceeded
+	for attempt := 0; attempt < 10 && err != nil; attempt++ {
+		ctx, cancel := context.WithTimeout(t.Context(), 1900*time.Millisecond)
+		index, err = c.cluster.Client.DescribeIndex(ctx, c.Name)
+		cancel()
+	}
+	require.NoError(t, err)
+	require.Equal(t, client.IndexReady, index.State)
+	require.Zero(t, index.MeasuredRecall)
 }
 
 func TestMeasuredRecallDescribesTheSearchesOfAllGateways(t *testing.T) {

@@ -98,7 +98,9 @@ func (a *administrator) describeIndex(ctx context.Context, request *veclogv1.Des
 		return nil, apierror.New(codes.NotFound, "collection %q has no index", request.Collection)
 	}
 	description := a.inspectIndex(ctx, state, target.Schema.Id)
-	if done := status.RequestFirstRecall(a.RecallMeter, description, target.Schema.Id); done != nil {
+	done := status.RequestFirstRecall(a.RecallMeter, description, target.Schema.Id)
+	// A switch describes its fenced source and its standby while the writes of clients wait.
+	if done != nil && a.Collections.IsWritable(target) {
 		select {
 		case <-done:
 		case <-time.After(firstRecallTimeout):
