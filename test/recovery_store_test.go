@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -244,6 +246,30 @@ func TestRecoverRefusesToGiveUpALogNodeThatOnlyItCannotReach(t *testing.T) {
 	_, err = recovery.PlanRecovery(harness.NewContext(t), "test")
 	require.ErrorContains(t, err, "is running, but did not answer this command")
 	model.requireContents(t, cluster.Client)
+}
+
+func TestFlushNodesThatStartTogetherRefuseTwoStores(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
+	cluster.StopNodes("flush", "query")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var commands sync.WaitGroup
+	defer commands.Wait()
+	defer cancel()
+	outputs := make(chan string, 2)
+	// Both nodes wait for the meta node, and then start in step.
+	cluster.PauseNodes("meta")
+	for name, storeURL := range map[string]string{"first": cluster.GetObjectStoreURL(), "second": copyStore(t, filepath.Join(cluster.DataDirectory, "objects"))} {
+		command := exec.CommandContext(ctx, harness.GetBinary(t), "node", "flush", "--name", name, "--data-dir", t.TempDir(),
+			"--meta-endpoints", cluster.GetMetaEndpoints()[0], "--object-store", storeURL)
+		commands.Go(func() {
+			output, _ := command.CombinedOutput()
+			outputs <- string(output)
+		})
+	}
+	time.Sleep(time.Second)
+	cluster.ResumeNodes("meta")
+	require.Contains(t, <-outputs, "cannot find an object that this node has written")
 }
 
 func TestFlushNodeRefusesACopyOfTheStore(t *testing.T) {

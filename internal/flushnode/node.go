@@ -20,6 +20,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/erasureclock"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
@@ -66,6 +67,8 @@ type flushNode struct {
 	shardHealth        shardHealth
 	corruptSegments    corruptSegments
 	conflicts          conflictTable
+	// isStoreShared is set during the start, once a peer has found an object of this node.
+	isStoreShared bool
 	// failureLog limits the log volume when an outage fails every shard at once.
 	failureLog *rate.Limiter
 	failures   sensor.Window
@@ -125,9 +128,13 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	flushpb.RegisterFlushServer(runtime.Server, &flushService{node: n})
 	flushpb.RegisterRecoveryServer(runtime.Server, snapshots.NewService(n.snapshots))
-	if err := runtime.Serve(); err != nil {
+	if err := runtime.ServeUnready(); err != nil {
 		return err
 	}
+	if err := n.recheckStoreIsShared(startContext); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("--object-store %s: %w", config.ObjectStore, err)
+	}
+	runtime.SetReady(true)
 	n.serveShards(ctx)
 	return nil
 }
@@ -166,7 +173,7 @@ func (n *flushNode) claimBucket(ctx context.Context) error {
 		if err := bucket.Claim(ctx, n.environment.Store, state.ClusterID, state.FeatureVersion, n.runtime.Meta); err != nil {
 			return err
 		}
-		if err := n.checkStoreIsShared(ctx); err != nil {
+		if err := n.checkStoreIsShared(ctx, metapb.RoleFlush, metapb.RoleQuery); err != nil {
 			return err
 		}
 		if err := n.checkMetadataIsCurrent(ctx); err != nil {

@@ -22,13 +22,14 @@ const startProbeTimeout = 5 * time.Second
 //
 // The running flush nodes decide, because they hold the committed segments. Without one, the query nodes do. Without either, the
 // node's store is the only one in use, as after a move of the whole cluster.
-func (n *flushNode) checkStoreIsShared(ctx context.Context) error {
-	for _, role := range []string{metapb.RoleFlush, metapb.RoleQuery} {
+func (n *flushNode) checkStoreIsShared(ctx context.Context, roles ...string) error {
+	for _, role := range roles {
 		sharingNames, otherNames, err := n.probeStores(ctx, role)
 		switch {
 		case objectstore.IsFull(err): // Only a running flush node can free a full store.
 			return nil
 		case err != nil || len(sharingNames) > 0:
+			n.isStoreShared = err == nil
 			return err
 		case len(otherNames) > 0:
 			return fmt.Errorf("%w: %s cannot find an object that this node has written, so one of the stores is a copy; "+
@@ -36,6 +37,23 @@ func (n *flushNode) checkStoreIsShared(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// recheckStoreIsShared follows the registration and precedes the first shard. Of two flush nodes that start together, neither may
+// have been live for the other's first check, but the later one finds the earlier one now.
+func (n *flushNode) recheckStoreIsShared(ctx context.Context) error {
+	if n.isStoreShared {
+		return nil
+	}
+	if err := n.runtime.Registration.WaitUntilStored(ctx); err != nil {
+		return err
+	}
+	return n.retryOperation(ctx, "claim_bucket", "", func(ctx context.Context) error {
+		if _, err := n.runtime.Catalog.Sync(ctx); err != nil {
+			return err
+		}
+		return n.checkStoreIsShared(ctx, metapb.RoleFlush)
+	})
 }
 
 // probeStores returns the other live nodes of role that have found a new object, and those that have not. It omits those without an answer.
