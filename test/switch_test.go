@@ -109,6 +109,22 @@ func TestClusterEndsTheFenceOfAKilledSwitch(t *testing.T) {
 	require.Equal(t, source.ID, describeCollection(t, c.Client, "photos").ID)
 }
 
+func TestCanceledSwitchKeepsTheDemotionOfItsSource(t *testing.T) {
+	t.Parallel()
+	c, _ := startAliasedSource(t)
+	proxy := startCallGate(t, c)
+	proxy.holdNextCall(func(request any) bool {
+		change, _ := request.(*veclogv1.SetWriteStateRequest)
+		return change.GetMode() == string(client.Fenced)
+	})
+	command := startMirrorAt(t, proxy.address, "v1", "v2", "--switch-alias", "photos")
+	proxy.waitForHeldCall()
+	requireCommand(t, c, "collection", "demote", "v1")
+	require.Error(t, proxy.releaseHeldCall())
+	require.Error(t, command.waitForExit())
+	require.Equal(t, client.Standby, describeCollection(t, c.Client, "v1").WriteState.Mode)
+}
+
 func TestMoveCompletesBesideARestartedMirrorButNotAfterAForcedPromotion(t *testing.T) {
 	t.Parallel()
 	old, next := harness.StartCluster(t, smallClusterConfig), harness.StartCluster(t, smallClusterConfig)
@@ -241,6 +257,27 @@ func TestLateWriteUndoesNoTakedownAfterASwitchBack(t *testing.T) {
 	_, err = stub.Delete(ctx, &veclogv1.DeleteRequest{Collection: "photos", ExpectedId: source.ID, WriteTicket: issued.WriteTicket, RequestId: "a", Filter: "true"})
 	require.ErrorContains(t, err, "a mirror has replaced the collection's rows")
 	require.Equal(t, []string{"later"}, slices.Collect(maps.Keys(scanRowsByKey(t, c.Client, "photos"))))
+}
+
+func TestNewWriteOutlastsALogRestartAfterASwitchBack(t *testing.T) {
+	t.Parallel()
+	c, source := startAliasedSource(t)
+	switchAlias(t, c, "v1", "v2")
+	requireCommand(t, c, "collection", "demote", "v1")
+	switchAlias(t, c, "v2", "v1")
+	// The idle group records its log time every 5 to 10 s, and the restart must add less than the rest of this interval to the write's age.
+	time.Sleep(40 * time.Second)
+	ctx, stub := harness.NewContext(t), dialGateway(t, c)
+	issued, err := stub.GetWriteTicket(ctx, &veclogv1.GetWriteTicketRequest{})
+	require.NoError(t, err)
+	c.KillNodes("log")
+	time.Sleep(12 * time.Second)
+	c.StartNodes("log")
+	_, err = stub.Insert(ctx, &veclogv1.InsertRequest{
+		Collection: "photos", ExpectedId: source.ID, WriteTicket: issued.WriteTicket, Rows: []*veclogv1.Row{{Key: "new", Vector: []float32{1, 1}}},
+		Producer: &veclogv1.Producer{Id: []byte("0123456789abcdef"), Sequence: 1},
+	})
+	require.NoError(t, err)
 }
 
 func TestSwitchBesideALostZoneIsRefusedBeforeItsFence(t *testing.T) {

@@ -205,8 +205,9 @@ func (s *session) cancelSwitch(ctx context.Context) (isRetired bool) {
 	for logger := s.mirror.config.Logger; ; {
 		source, err := s.mirror.describeCollectionWithID(ctx, s.mirror.source, s.source)
 		state := source.WriteState
-		mayBeOwnFence := !s.fence.isCommitted && state.Mode == client.Fenced && state.PeerID == s.target.ID
-		if err == nil && (state.Epoch == s.fence.source.WriteState.Epoch || mayBeOwnFence) {
+		isFenced, isUnchanged := state.Mode == client.Fenced && state.PeerID == s.target.ID, state.Epoch == s.fence.source.WriteState.Epoch
+		// fenceSource may have described the state of another command, such as a demotion, so an equal epoch is not sufficient.
+		if err == nil && (isFenced && (isUnchanged || !s.fence.isCommitted) || state.Mode == client.Writable && isUnchanged) {
 			state, err = setWriteState(ctx, s.mirror.source, source, &veclogv1.SetWriteStateRequest{Mode: string(client.Writable)})
 		}
 		switch {
