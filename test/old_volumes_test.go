@@ -221,6 +221,27 @@ func TestMirrorFollowsNoRollbackSilently(t *testing.T) {
 	waitForRowCount(t, target, 6)
 }
 
+func TestRestartedMirrorDetectsARollbackOfItsTarget(t *testing.T) {
+	t.Parallel()
+	source := startSingleShardCluster(t)
+	target := harness.StartCluster(t, smallClusterConfig)
+	arguments := []string{"photos", "photos", "--target-address", joinAddresses(target), "--until-caught-up"}
+	insertNamedRows(t, source.Client, "photos", "early", 2)
+	require.NoError(t, startMirror(t, source, arguments...).waitForExit())
+	target.KillNodes()
+	restoreLogs := copyVolumes(t, target, "log")
+	target.StartNodes()
+	insertNamedRows(t, source.Client, "photos", "later", 3)
+	require.NoError(t, startMirror(t, source, arguments...).waitForExit())
+
+	// The target keeps a checkpoint that is later than its rows.
+	target.KillNodes()
+	restoreLogs()
+	target.StartNodes()
+	require.NoError(t, startMirror(t, source, arguments...).waitForExit())
+	waitForRowCount(t, target, 5)
+}
+
 func TestSnapshotThatOldVolumesLackStaysInTheStore(t *testing.T) {
 	t.Parallel()
 	cluster := startSingleShardCluster(t)

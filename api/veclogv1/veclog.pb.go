@@ -417,8 +417,10 @@ type MirrorCheckpoint struct {
 	Cursors []string `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	// A position token of the target, or empty. The source lacks each key whose last write it still covers once the cursors have caught up.
 	ExtraKeysPosition string `protobuf:"bytes,2,opt,name=extra_keys_position,json=extraKeysPosition,proto3" json:"extra_keys_position,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sum of the target's heads, unless it has lost rows that it had acknowledged. 0 if it is unknown.
+	MinPositionSum uint64 `protobuf:"varint,3,opt,name=min_position_sum,json=minPositionSum,proto3" json:"min_position_sum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MirrorCheckpoint) Reset() {
@@ -463,6 +465,13 @@ func (x *MirrorCheckpoint) GetExtraKeysPosition() string {
 		return x.ExtraKeysPosition
 	}
 	return ""
+}
+
+func (x *MirrorCheckpoint) GetMinPositionSum() uint64 {
+	if x != nil {
+		return x.MinPositionSum
+	}
+	return 0
 }
 
 type RecordMirrorCheckpointRequest struct {
@@ -9257,10 +9266,11 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x05alias\x18\x05 \x01(\tR\x05alias\x12#\n" +
 	"\rvalidate_only\x18\x06 \x01(\bR\fvalidateOnly\"@\n" +
 	"\x16CompleteSwitchResponse\x12&\n" +
-	"\x0fis_source_local\x18\x01 \x01(\bR\risSourceLocal\"\\\n" +
+	"\x0fis_source_local\x18\x01 \x01(\bR\risSourceLocal\"\x86\x01\n" +
 	"\x10MirrorCheckpoint\x12\x18\n" +
 	"\acursors\x18\x01 \x03(\tR\acursors\x12.\n" +
-	"\x13extra_keys_position\x18\x02 \x01(\tR\x11extraKeysPosition\"\xea\x01\n" +
+	"\x13extra_keys_position\x18\x02 \x01(\tR\x11extraKeysPosition\x12(\n" +
+	"\x10min_position_sum\x18\x03 \x01(\x04R\x0eminPositionSum\"\xea\x01\n" +
 	"\x1dRecordMirrorCheckpointRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +

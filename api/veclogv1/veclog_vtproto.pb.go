@@ -132,6 +132,7 @@ func (m *MirrorCheckpoint) CloneVT() *MirrorCheckpoint {
 	}
 	r := new(MirrorCheckpoint)
 	r.ExtraKeysPosition = m.ExtraKeysPosition
+	r.MinPositionSum = m.MinPositionSum
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3308,6 +3309,9 @@ func (this *MirrorCheckpoint) EqualVT(that *MirrorCheckpoint) bool {
 		}
 	}
 	if this.ExtraKeysPosition != that.ExtraKeysPosition {
+		return false
+	}
+	if this.MinPositionSum != that.MinPositionSum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7907,6 +7911,11 @@ func (m *MirrorCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinPositionSum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPositionSum))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.ExtraKeysPosition) > 0 {
 		i -= len(m.ExtraKeysPosition)
@@ -16037,6 +16046,9 @@ func (m *MirrorCheckpoint) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MinPositionSum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinPositionSum))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -20279,6 +20291,25 @@ func (m *MirrorCheckpoint) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExtraKeysPosition = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPositionSum", wireType)
+			}
+			m.MinPositionSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPositionSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -42100,6 +42131,25 @@ func (m *MirrorCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExtraKeysPosition = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPositionSum", wireType)
+			}
+			m.MinPositionSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPositionSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -127,12 +127,17 @@ func (s *session) isStalled() bool {
 
 // recordCheckpoint stores checkpoint unless it is nil, and returns the stored one.
 func (s *session) recordCheckpoint(ctx context.Context, checkpoint *veclogv1.MirrorCheckpoint) (*veclogv1.MirrorCheckpoint, error) {
-	request := &veclogv1.RecordMirrorCheckpointRequest{Collection: s.target.Name, ExpectedId: s.target.ID, MirrorProducerId: s.producerID[:], Checkpoint: checkpoint}
+	request := &veclogv1.RecordMirrorCheckpointRequest{
+		Collection: s.target.Name, ExpectedId: s.target.ID, MirrorProducerId: s.producerID[:], Checkpoint: checkpoint.CloneVT(),
+	}
 	stored, err := retryCall(ctx, s.mirror, "record the checkpoint", func() (*veclogv1.MirrorCheckpoint, error) {
-		request.IsStalled = checkpoint != nil && s.isStalled()
+		if checkpoint != nil {
+			request.IsStalled = s.isStalled()
+			request.Checkpoint.MinPositionSum, _ = s.positions.getBounds()
+		}
 		stored, err := s.mirror.target.RecordMirrorCheckpoint(ctx, request)
-		if request.IsStalled && isUnknownField(err) {
-			request.IsStalled = false
+		if checkpoint != nil && isUnknownField(err) {
+			request.IsStalled, request.Checkpoint.MinPositionSum = false, 0
 			return s.mirror.target.RecordMirrorCheckpoint(ctx, request)
 		}
 		return stored, err
@@ -161,12 +166,16 @@ func (s *session) loadCheckpoint(ctx context.Context, discardsCheckpoint bool) e
 		}
 		s.mirror.config.Logger.Info("copying all rows", "source", s.source.Name, "target", s.target.Name, "target_row_count", counted.RowCount)
 	} else {
+		s.positions.raiseBounds(checkpoint.MinPositionSum, checkpoint.MinPositionSum)
 		s.mirror.config.Logger.Info("resuming from the checkpoint", "source", s.source.Name, "target", s.target.Name)
 	}
 	s.parts = newPartTable(checkpoint.Cursors)
 	s.extraKeysPosition.Store(&checkpoint.ExtraKeysPosition)
 	s.lastWriteTime.Store(new(time.Now()))
-	if err := s.verifyCheckpoint(ctx); err != nil {
+	if err := s.verifyCheckpoint(ctx); errors.Is(err, errTargetRolledBack) {
+		// The rows of the next session would hide the loss from a later one that still finds the stored checkpoint.
+		return cmp.Or(s.saveCheckpoint(ctx), err)
+	} else if err != nil {
 		return err
 	}
 	_, err = s.copySettings(ctx)

@@ -18,6 +18,8 @@ import (
 //  1. The target's disks are copied. The session copies 100 more rows.
 //  2. The target returns to those copies, with the checkpoint before the 100 rows.
 //  3. The session overwrites that checkpoint, and never copies the rows again.
+//
+// The loss may follow the last verification, so a stored checkpoint has the expected sum, and the next session verifies it again.
 
 var errTargetRolledBack = errors.New("the target has lost rows that it had acknowledged")
 

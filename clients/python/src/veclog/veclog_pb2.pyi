@@ -79,12 +79,14 @@ class CompleteSwitchResponse(_message.Message):
     def __init__(self, is_source_local: bool = ...) -> None: ...
 
 class MirrorCheckpoint(_message.Message):
-    __slots__ = ("cursors", "extra_keys_position")
+    __slots__ = ("cursors", "extra_keys_position", "min_position_sum")
     CURSORS_FIELD_NUMBER: _ClassVar[int]
     EXTRA_KEYS_POSITION_FIELD_NUMBER: _ClassVar[int]
+    MIN_POSITION_SUM_FIELD_NUMBER: _ClassVar[int]
     cursors: _containers.RepeatedScalarFieldContainer[str]
     extra_keys_position: str
-    def __init__(self, cursors: _Optional[_Iterable[str]] = ..., extra_keys_position: _Optional[str] = ...) -> None: ...
+    min_position_sum: int
+    def __init__(self, cursors: _Optional[_Iterable[str]] = ..., extra_keys_position: _Optional[str] = ..., min_position_sum: _Optional[int] = ...) -> None: ...
 
 class RecordMirrorCheckpointRequest(_message.Message):
     __slots__ = ("collection", "expected_id", "mirror_producer_id", "checkpoint", "is_stalled")
