@@ -18,7 +18,7 @@ It kept only the last row of each key. It was found by a collection ID and a pat
 A setting already follows a collection through snapshots, undrops, backups, recoveries and the catalog copies of log nodes, with the right age: a snapshot from before an import lacks it.
 Only the mirror needed its own copy. The run's ID names the checkpoint file, which replaces the hard links and the merging by modification time. Files can be passed in any combination, and an outdated cache directory is detected.
 
-The price is a bound. Every node holds the catalog, so a history has 256 KiB and then loses its earliest runs. A repeat of such an input is recognized only with its cache directory.
+The price is a bound. Every node holds the catalog, so a history has 256 KiB, and then [shortens](bugs/import-refused-usual-inputs.md) and finally loses its earliest runs. A repeat of such an input is recognized only with its cache directory.
 
 ## What a repeat does
 
@@ -56,6 +56,6 @@ A repeat holds 49 bytes for each recorded row instead of 32 (calculated). The fi
 
 ## Still not provable
 
-- A rollback of all volumes to the middle of a run, or a loss of acknowledged writes, keeps the run in the history. A repeat notices that by the shards' heads, but not once other writes have passed the lost positions.
+- A rollback of all volumes to the middle of a run, or a loss of acknowledged writes, [keeps the run in the history](bugs/import-rollback-during-run.md). A repeat notices that by the shards' heads, but not once other writes have passed the lost positions.
 - A failover within 5 s of a run's start can lack the run. Only the local history then stops a repeat.
 - An unacknowledged row with a version is resent by the age of its run. That is wrong if the retention was lowered and raised again in between.

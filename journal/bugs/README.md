@@ -419,6 +419,12 @@ The [journal](../README.md) has the design decisions.
 | [import-records-memory](import-records-memory.md) | Listing import records exhausted a meta node's memory | Fixed |
 | [import-duckdb-null-array](import-duckdb-null-array.md) | A null array of DuckDB shifted the values of later rows | Fixed |
 | [import-unannotated-parquet-types](import-unannotated-parquet-types.md) | Times of arrow-rs and bool8 columns were imported as numbers | Fixed |
+| [import-upgrade-changed-conversion](import-upgrade-changed-conversion.md) | A repeat after the upgrade rewrote the rows of an unchanged Parquet file | Fixed |
+| [import-unrecorded-repeat](import-unrecorded-repeat.md) | A repeat without writes left its input unrecorded | Fixed |
+| [import-upgrade-refused-repeats](import-upgrade-refused-repeats.md) | An unchanged import of 7578b9bf was refused or slow after the upgrade | Fixed |
+| [import-refused-usual-inputs](import-refused-usual-inputs.md) | Plain imports were refused after a new retention or a large import | Fixed |
+| [import-history-size-limit](import-history-size-limit.md) | A full import history forgets inputs | Open |
+| [import-rollback-during-run](import-rollback-during-run.md) | A repeat can skip rows that a rollback has lost | Open |
 | [abandoned-call-not-fenced](abandoned-call-not-fenced.md) | An abandoned call undid the same client's later write | Fixed |
 | [paused-gateway-without-ticket](paused-gateway-without-ticket.md) | A write without a ticket applied again after its gateway's pause | Fixed |
 | [refused-resends-apply-twice](refused-resends-apply-twice.md) | Refused resends let a request ID expire | Open |

@@ -33,9 +33,11 @@ type runHeader struct {
 	Parents         []string `json:"parents,omitempty"`
 	UnprovenParents []string `json:"unproven_parents,omitempty"`
 	// IsInHistory is false if the cluster kept no import history.
-	IsInHistory        bool          `json:"is_in_history"`
-	Condition          string        `json:"condition,omitempty"`
-	Conversion         uint64        `json:"conversion,string"`
+	IsInHistory bool   `json:"is_in_history"`
+	Condition   string `json:"condition,omitempty"`
+	Conversion  uint64 `json:"conversion,string"`
+	// FingerprintsHash covers all fingerprints of the run.
+	FingerprintsHash   uint64        `json:"fingerprints_hash,string"`
 	TombstoneRetention time.Duration `json:"tombstone_retention_ns,omitempty"`
 }
 
@@ -47,10 +49,14 @@ type checkpointRecord struct {
 	// Rows has the entry of each inserted row. UnsentRows has those that share their outcome without being inserted.
 	Rows       []byte `json:"rows,omitempty"`
 	UnsentRows []byte `json:"unsent_rows,omitempty"`
+	// AdoptedRows, which has its own line, holds the entries of adoptEarlierRows.
+	AdoptedRows []byte `json:"adopted_rows,omitempty"`
 	// These hold key hashes. An outcome with none of them means that the batch has written every row.
 	WrittenKeys   []byte `json:"written_keys,omitempty"`
 	DeclinedKeys  []byte `json:"declined_keys,omitempty"`
 	UnwrittenKeys []byte `json:"unwritten_keys,omitempty"`
+	// IsExact is false in the outcomes of release 7578b9bf, whose WrittenKeys include the declined ones.
+	IsExact bool `json:"is_exact,omitempty"`
 }
 
 func appendEntry(entries []byte, key string, checksum uint64) []byte {
@@ -138,7 +144,8 @@ func recordOutcome(file *os.File, batchID uint64, outcome batchOutcome) error {
 		return nil
 	}
 	return appendLine(file, checkpointRecord{
-		BatchID: batchID, WrittenKeys: keyHashes[rowWritten], DeclinedKeys: keyHashes[rowDeclined], UnwrittenKeys: keyHashes[rowUnwritten],
+		BatchID: batchID, IsExact: true,
+		WrittenKeys: keyHashes[rowWritten], DeclinedKeys: keyHashes[rowDeclined], UnwrittenKeys: keyHashes[rowUnwritten],
 	})
 }
 

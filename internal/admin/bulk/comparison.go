@@ -37,6 +37,7 @@ const (
 	hasOtherCondition
 	hasOtherOrder
 	hasOtherConversion
+	hasUnknownConversion
 	hasFileCopy
 )
 
@@ -46,7 +47,9 @@ var ambiguityDescriptions = map[ambiguity]string{
 	hasOtherCondition:  "an earlier import with another --condition may have left its row unwritten",
 	hasOtherOrder:      "the input has its rows in another order than earlier imports wrote them, or ends with one that they have replaced",
 	hasOtherConversion: "an earlier import has written a row of it with other column flags or partition types",
-	hasFileCopy:        "the input has a copy of a file whose row an earlier import has written, and then replaced",
+	hasUnknownConversion: "release 7578b9bf has written another row of it, so either the input has changed, or that release " +
+		"had other column flags or misread a Parquet column",
+	hasFileCopy: "the input has a copy of a file whose row an earlier import has written, and then replaced",
 }
 
 // keyState is what the comparison has learned about a key of the earlier runs.
@@ -58,6 +61,8 @@ type keyState struct {
 	hasNewRow, hasNewUnversionedRow, hasPendingRow, hasPendingUnversionedRow, endsWithVersion, endsWithNewRow bool
 	// hasLatestRow means that the input has the key's latest sent row.
 	hasLatestRow bool
+	// hasSeveralRows means that the input has more than one row of the key.
+	hasSeveralRows bool
 }
 
 // comparison is the result of comparing the input with the earlier runs. Its zero value makes every row new.
@@ -71,6 +76,10 @@ type comparison struct {
 	// replacedRowCounts has, by key hash, the number of input rows among which SkipRows also skips the new rows of an ambiguous key.
 	replacedRowCounts  map[uint64]int64
 	unacknowledgedRows map[unacknowledgedKey]*unacknowledgedRow
+	hasCondition       bool
+	// replaceableRows has the new rows, and replacingVersions the highest matched version, of each key for which omitsReplacedRows holds.
+	replaceableRows   map[uint64][]newRow
+	replacingVersions map[uint64]uint64
 	// start is the file of the first row that may need a write or a record.
 	start           rowfile.Position
 	areAllRowsKnown bool
@@ -91,8 +100,9 @@ func (c *comparison) findKey(keyHash uint64) (*keyState, []sentRow) {
 
 // matchRow returns the offset of the sent row that an input row repeats, or -1. A row with a version repeats any equal row.
 // Without one, an input can set a key to an earlier value again, so a sent row matches only one series of equal rows.
-func matchRow(state *keyState, sent []sentRow, row rowfile.Row) int {
-	if previous := int(state.previousOffset) - 1; previous >= 0 && !state.endsWithNewRow && sent[previous].checksum == row.Checksum {
+func (c *comparison) matchRow(state *keyState, sent []sentRow, row rowfile.Row) int {
+	previous := int(state.previousOffset) - 1
+	if previous >= 0 && sent[previous].checksum == row.Checksum && (!state.endsWithNewRow || c.omitsReplacedRows(sent[previous])) {
 		return previous
 	}
 	offset := sort.Search(len(sent), func(offset int) bool {
@@ -112,8 +122,16 @@ func (c *comparison) addRow(row rowfile.Row, isInFileCopy bool) {
 	if state == nil {
 		return
 	}
-	offset := matchRow(state, sentRows, row)
+	state.hasSeveralRows = state.previousOffset > 0 || state.hasNewRow
+	offset := c.matchRow(state, sentRows, row)
+	if offset < 0 && hasVersion && row.Version <= c.replacingVersions[keyHash] {
+		c.isRowKnown[rowIndex] = true
+		return
+	}
 	if state.endsWithNewRow = offset < 0; offset < 0 {
+		if slices.ContainsFunc(sentRows, c.omitsReplacedRows) {
+			c.replaceableRows[keyHash] = append(c.replaceableRows[keyHash], newRow{rowIndex, row.Version})
+		}
 		state.hasNewRow, state.hasNewUnversionedRow = true, state.hasNewUnversionedRow || !hasVersion
 		if isInFileCopy && slices.ContainsFunc(sentRows, func(sent sentRow) bool { return sent.checksum == row.Checksum }) {
 			state.ambiguity, c.replacedRowCounts[keyHash] = hasFileCopy, rowIndex+1
@@ -122,6 +140,12 @@ func (c *comparison) addRow(row rowfile.Row, isInFileCopy bool) {
 	}
 	sent := &sentRows[offset]
 	sent.isMatched, state.previousOffset, state.endsWithVersion = true, uint32(offset+1), hasVersion
+	if c.omitsReplacedRows(*sent) {
+		c.skipReplacedRows(keyHash, state, row)
+	}
+	if sent.needsLookup && sent.isLatest {
+		c.addUnacknowledgedRow(row, rowIndex, *sent)
+	}
 	// Writing an earlier row now would replace this one, unless the cluster orders the two by their versions.
 	if state.hasNewUnversionedRow || state.hasNewRow && !hasVersion {
 		state.ambiguity, c.replacedRowCounts[keyHash] = hasOtherOrder, rowIndex
@@ -156,7 +180,9 @@ func (c *comparison) completeKeys(conversion uint64) (ambiguousKeyCount int) {
 			// The unread part may have that row. getAction writes no row of the key.
 		case !state.hasNewRow && !state.endsWithVersion && (!state.hasLatestRow || sent[state.previousOffset-1].checksum != latest.checksum):
 			state.ambiguity = cmp.Or(state.ambiguity, hasOtherOrder)
-		case state.hasNewRow && !state.hasLatestRow && !run.hasEarlierFormat() && run.Conversion != conversion:
+		case state.hasNewRow && !state.hasLatestRow && run.hasEarlierFormat():
+			state.ambiguity, c.replacedRowCounts[latest.keyHash] = hasUnknownConversion, math.MaxInt64
+		case state.hasNewRow && !state.hasLatestRow && run.Conversion != conversion:
 			state.ambiguity, c.replacedRowCounts[latest.keyHash] = hasOtherConversion, math.MaxInt64
 		}
 		if state.ambiguity != 0 {
@@ -185,6 +211,7 @@ func (i *importer) compareInput(ctx context.Context, runs []*earlierRun) error {
 	i.comparison = comparison{
 		sentRows: *sent, keyStates: make([]keyState, len(sent.rows)),
 		replacedRowCounts: map[uint64]int64{}, unacknowledgedRows: map[unacknowledgedKey]*unacknowledgedRow{},
+		hasCondition: i.options.Condition != "", replaceableRows: map[uint64][]newRow{}, replacingVersions: map[uint64]uint64{},
 	}
 	c, fileStarts := &i.comparison, []rowfile.Position{{}}
 	c.readErr = i.dataset.ReadRows(ctx, rowfile.Position{}, i.validateRow, func(row rowfile.Row) error {

@@ -18,12 +18,14 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 )
 
@@ -96,6 +98,7 @@ func (i *importer) startCheckpoint(ctx context.Context) (err error) {
 		Conversion: i.dataset.HashConversion(), TombstoneRetention: i.collection.TombstoneRetention,
 	}
 	fingerprints := slices.Concat(i.fingerprints.Paths, i.fingerprints.Contents)
+	i.header.FingerprintsHash = xxhash.Sum64(cast.Slice[byte](fingerprints))
 	run := &veclogv1.ImportRun{Id: 1 + rand.Uint64N(math.MaxUint64), Sequence: 1, Fingerprints: fingerprints[:min(len(fingerprints), limits.MaxImportFingerprintCount)]}
 	if runs := history.GetRuns(); len(runs) > 0 {
 		run.Sequence = runs[len(runs)-1].Sequence + 1
@@ -115,7 +118,10 @@ func (i *importer) startCheckpoint(ctx context.Context) (err error) {
 	if err := i.continueEarlierRuns(ctx, history); err != nil {
 		return err
 	}
-	return appendLine(i.checkpoint.file, checkpointRecord{Run: &i.header})
+	if err := appendLine(i.checkpoint.file, checkpointRecord{Run: &i.header}); err != nil {
+		return err
+	}
+	return i.adoptEarlierRows()
 }
 
 // countRowsIfPossible returns the zero value after an error, because an import needs no query node.
@@ -155,8 +161,12 @@ func (i *importer) continueEarlierRuns(ctx context.Context, history *veclogv1.Im
 		return fmt.Errorf("the collection has received this input before, but the checkpoint of that import is unavailable: %w; writing its rows "+
 			"again would undo later deletes and updates, so repeat the command with that import's cache directory, or %s", err, skipRowsRemedy)
 	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	for _, name := range names {
 		run := runs[name]
+		if len(names) > 1 || !run.isProven || run.FingerprintsHash != i.header.FingerprintsHash || run.IsInHistory != i.header.IsInHistory {
+			i.hasUnrecordedInput = true
+		}
 		if run.isProven {
 			i.header.Parents = append(i.header.Parents, name)
 		} else {
@@ -167,7 +177,7 @@ func (i *importer) continueEarlierRuns(ctx context.Context, history *veclogv1.Im
 		}
 	}
 	return i.compareInput(ctx, slices.SortedFunc(maps.Values(runs), func(a, b *earlierRun) int {
-		return cmp.Or(a.StartTime.Compare(b.StartTime), strings.Compare(a.path, b.path))
+		return cmp.Or(compareBools(b.hasEarlierFormat(), a.hasEarlierFormat()), a.StartTime.Compare(b.StartTime), strings.Compare(a.path, b.path))
 	}))
 }
 
@@ -226,11 +236,16 @@ func (i *importer) findLocalRunNamesOf(collectionID string) (names []string, err
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	isListedInode := map[uint64]bool{}
 	for _, input := range i.dataset.Inputs {
-		// Release 7578b9bf named a checkpoint after its input.
+		// Release 7578b9bf gave one checkpoint a hard link for each of its inputs.
 		name := collectionID + "-" + input.ID + ".jsonl"
-		if _, err := os.Stat(filepath.Join(i.options.CheckpointDirectory, name)); err == nil && namesByPath[input.Fingerprint] == "" {
-			namesByPath[input.Fingerprint] = name
+		var stat syscall.Stat_t
+		if namesByPath[input.Fingerprint] != "" || syscall.Stat(filepath.Join(i.options.CheckpointDirectory, name), &stat) != nil {
+			continue
+		}
+		if !isListedInode[stat.Ino] {
+			namesByPath[input.Fingerprint], isListedInode[stat.Ino] = name, true
 		}
 	}
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(maps.Values(namesByPath))), func(name string) bool { return name == "" }), nil

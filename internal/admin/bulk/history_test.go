@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -191,4 +192,43 @@ func TestRepeatWithoutItsCheckpointStopsAfterTheHistoryHasLostItsRun(t *testing.
 	r.runs, r.options.CheckpointDirectory = nil, t.TempDir()
 	err := r.runImport()
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+}
+
+func TestRepeatWithoutWritesRecordsItsInput(t *testing.T) {
+	for _, isUnsupported := range []bool{false, true} {
+		r := newRepeatedImport(t)
+		r.isUnsupported = isUnsupported
+		require.NoError(t, r.runImport(r.writePart(0, formatLine("a", 1))))
+		for range 3 {
+			require.NoError(t, r.runImport())
+		}
+		checkpoints, err := filepath.Glob(r.options.CheckpointDirectory + "/*" + checkpointSuffix)
+		require.NoError(t, err)
+		require.Len(t, checkpoints, 2, "an equal repeat adds no run")
+		r.deleteRows("a")
+		require.NoError(t, os.RemoveAll(r.directory))
+		r.writePart(1, formatLine("a", 1), formatLine("b", 1))
+		require.NoError(t, r.runImport())
+		require.Equal(t, map[string]float32{"b": 1}, r.components)
+	}
+}
+
+func TestRepeatWithoutWritesAddsALocalRunToTheHistory(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLine("a", 1))
+	for _, r.isUnsupported = range []bool{true, false} {
+		require.NoError(t, r.runImport())
+	}
+	r.options.CheckpointDirectory = t.TempDir()
+	require.ErrorContains(t, r.runImport(), "pass --skip-rows")
+}
+
+func TestChangedRowNeedsNoFlagAfterTheCollectionGetsATombstoneRetention(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLine("a", 1))
+	require.NoError(t, r.runImport())
+	r.collection.TombstoneRetention = time.Hour
+	r.writePart(0, formatLine("a", 2))
+	require.NoError(t, r.runImport())
+	require.Equal(t, map[string]float32{"a": 2}, r.components)
 }

@@ -170,6 +170,8 @@ type importer struct {
 	hasMetOtherImports bool
 	// unregisteredRun is set until the run is added to the import history.
 	unregisteredRun *veclogv1.ImportRun
+	// hasUnrecordedInput means that the run must be registered even without a row, so that its fingerprints lead to its parents.
+	hasUnrecordedInput bool
 	// localNames are the checkpoints that the local history had for the inputs at the start.
 	localNames []string
 	comparison comparison
@@ -267,7 +269,7 @@ func (i *importer) writeAllRows(ctx context.Context) error {
 	}
 	if i.comparison.areAllRowsKnown {
 		i.result.SkippedRowCount = int64(len(i.comparison.isRowKnown))
-		return nil
+		return i.completeCheckpoint(ctx)
 	}
 	start := i.comparison.start
 	i.readRowCount, i.result.SkippedRowCount = start.RowCount, start.RowCount
@@ -278,8 +280,8 @@ func (i *importer) writeAllRows(ctx context.Context) error {
 	for len(i.pending) > 0 && i.writeErr == nil {
 		i.completeOldestBatch(ctx)
 	}
-	if i.hasSkippedEntries && i.readRowCount >= i.skipRowCount {
-		readErr = cmp.Or(readErr, i.prepareWrite(ctx))
+	if i.readRowCount >= i.skipRowCount {
+		readErr = cmp.Or(readErr, i.completeCheckpoint(ctx))
 	}
 	cancel()
 	for _, abandoned := range i.pending {
@@ -430,6 +432,14 @@ func (i *importer) storeSkippedEntries() error {
 	entries := i.skippedEntries
 	i.skippedEntries = nil
 	return i.checkpoint.recordSkippedRows(entries)
+}
+
+// completeCheckpoint stores what a later import must know of this one, which may have sent no batch.
+func (i *importer) completeCheckpoint(ctx context.Context) error {
+	if !i.hasSkippedEntries && !i.hasUnrecordedInput {
+		return nil
+	}
+	return i.prepareWrite(ctx)
 }
 
 // prepareWrite stores the skipped rows before it registers the run. A repeat would otherwise write those that a kill left unrecorded.

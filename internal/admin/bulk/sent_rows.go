@@ -25,6 +25,8 @@ type sentRow struct {
 	isUnsent bool
 	// isUnproven means that the row's run is not proven, or that another condition than the import's has declined the row.
 	isUnproven bool
+	// needsLookup means that the row's write has committed, but that an unknown condition may have declined it.
+	needsLookup bool
 	// isLatest marks the last row of its key. The comparison sets isMatched once it has found the row in the input.
 	isLatest, isMatched bool
 }
@@ -37,6 +39,8 @@ type sentBatch struct {
 	// The batch's rows have the orders from startOrder up to endOrder.
 	startOrder, endOrder int
 	isAcknowledged       bool
+	// isAdoption is set for checkpointRecord.AdoptedRows.
+	isAdoption bool
 }
 
 // sentRows holds the checkpoints of the earlier runs.
@@ -63,13 +67,15 @@ func readLines(path string, handleLine func([]byte) bool) error {
 	return lines.Err()
 }
 
-// hasEarlierFormat reports whether release 7578b9bf wrote the checkpoint, which then has no header.
-func (r *earlierRun) hasEarlierFormat() bool { return !strings.HasSuffix(r.path, checkpointSuffix) }
-
 func (r *earlierRun) readHeader() error {
 	if r.hasEarlierFormat() {
 		r.CollectionID, _, _ = strings.Cut(filepath.Base(r.path), "-")
-		return nil
+		info, err := os.Stat(r.path)
+		if err == nil {
+			// This only orders the run, which has no TombstoneRetention.
+			r.StartTime = info.ModTime().UTC()
+		}
+		return err
 	}
 	record := checkpointRecord{Run: &r.runHeader}
 	var decodeErr error
@@ -106,6 +112,7 @@ func (s *sentRows) addRun(run *earlierRun, shardCount int, indexesByBatchID map[
 	return readLines(run.path, func(line []byte) bool {
 		var record checkpointRecord
 		if json.Unmarshal(line, &record) != nil || len(record.Rows)%checkpointEntrySize+len(record.UnsentRows)%checkpointEntrySize+
+			len(record.AdoptedRows)%checkpointEntrySize+
 			len(record.WrittenKeys)%keyHashSize+len(record.DeclinedKeys)%keyHashSize+len(record.UnwrittenKeys)%keyHashSize != 0 {
 			return true
 		}
@@ -113,6 +120,9 @@ func (s *sentRows) addRun(run *earlierRun, shardCount int, indexesByBatchID map[
 		switch hasRows := len(record.Rows)+len(record.UnsentRows) > 0; {
 		case record.Start != nil:
 			latestBaseline = newBaseline(*record.Start, shardCount)
+		case len(record.AdoptedRows) > 0:
+			s.addEntries(record.AdoptedRows, true)
+			s.batches = append(s.batches, sentBatch{run: run, baseline: latestBaseline, isAdoption: true})
 		case hasRows && !isKnown:
 			startOrder := len(s.rows)
 			s.addEntries(record.UnsentRows, true)
@@ -136,8 +146,7 @@ func (s *sentRows) addEntries(entries []byte, isUnsent bool) {
 }
 
 func (s *sentRows) addOutcome(batch *sentBatch, record checkpointRecord) {
-	if batch.run.hasEarlierFormat() {
-		// That format lists declined rows as written.
+	if !record.IsExact {
 		record.WrittenKeys, record.DeclinedKeys = nil, record.WrittenKeys
 	}
 	outcomes := map[uint64]rowOutcome{}
@@ -153,7 +162,7 @@ func (s *sentRows) addOutcome(batch *sentBatch, record checkpointRecord) {
 	for index := batch.startOrder; index < batch.endOrder; index++ {
 		row := &s.rows[index]
 		if outcome, isListed := outcomes[row.keyHash]; isListed {
-			row.outcome = outcome
+			row.outcome, row.needsLookup = outcome, !record.IsExact
 		} else if batch.isAcknowledged {
 			if row.outcome = rowWritten; !row.isUnsent {
 				batch.baseline.addAcknowledgedRow(row.keyHash)
@@ -179,7 +188,7 @@ func (s *sentRows) sortRows(condition string) {
 	for index := range s.rows {
 		row := &s.rows[index]
 		run := s.batches[row.batchIndex].run
-		row.isUnproven = !run.isProven || row.outcome == rowDeclined && (run.hasEarlierFormat() || run.Condition != "" && run.Condition != condition)
+		row.isUnproven = !run.isProven || row.outcome == rowDeclined && run.Condition != "" && run.Condition != condition
 	}
 	rows := slices.DeleteFunc(s.rows, func(row sentRow) bool { return row.outcome == rowUnwritten })
 	slices.SortFunc(rows, func(a, b sentRow) int {
@@ -192,12 +201,14 @@ func (s *sentRows) sortRows(condition string) {
 	keyStartIndex := 0
 	for index, row := range rows {
 		lastIndex := len(s.rows) - 1
-		if lastIndex < keyStartIndex || s.rows[lastIndex].checksum != row.checksum {
+		if s.batches[row.batchIndex].isAdoption {
+			s.applyAdoption(s.rows[keyStartIndex:], row)
+		} else if lastIndex < keyStartIndex || s.rows[lastIndex].checksum != row.checksum {
 			s.rows = append(s.rows, row)
 		} else if last := &s.rows[lastIndex]; cmp.Or(compareBools(last.isUnproven, row.isUnproven), cmp.Compare(row.outcome, last.outcome)) >= 0 {
 			*last = row
 		}
-		if index+1 == len(rows) || rows[index+1].keyHash != row.keyHash {
+		if len(s.rows) > keyStartIndex && (index+1 == len(rows) || rows[index+1].keyHash != row.keyHash) {
 			s.rows[len(s.rows)-1].isLatest = true
 			slices.SortFunc(s.rows[keyStartIndex:], func(a, b sentRow) int {
 				return cmp.Or(cmp.Compare(a.checksum, b.checksum), compareBools(a.isUnproven, b.isUnproven), cmp.Compare(a.order, b.order))

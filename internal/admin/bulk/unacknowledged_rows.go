@@ -28,11 +28,13 @@ type unacknowledgedRow struct {
 	// inserted is the one that the batch has sent, or nil if the input no longer has that.
 	inserted *client.Row
 	outcome  rowOutcome
+	// isCommitted is sentRow.needsLookup.
+	isCommitted bool
 }
 
 func (c *comparison) addUnacknowledgedRow(row rowfile.Row, rowIndex int64, sent sentRow) {
 	key := unacknowledgedKey{row.Key, sent.batchIndex}
-	pending := cmp.Or(c.unacknowledgedRows[key], &unacknowledgedRow{outcome: rowUnknown})
+	pending := cmp.Or(c.unacknowledgedRows[key], &unacknowledgedRow{outcome: rowUnknown, isCommitted: sent.needsLookup})
 	if c.unacknowledgedRows[key], pending.rowIndexes = pending, append(pending.rowIndexes, rowIndex); !sent.isUnsent {
 		pending.inserted = &row.Row
 	}
@@ -48,6 +50,7 @@ func (i *importer) resolveUnacknowledgedRows(ctx context.Context) error {
 		return fmt.Errorf("look up the unacknowledged rows of an interrupted import: %w", err)
 	}
 	var undecidedKeys []string
+	cause := "an interrupted import got no acknowledgement for"
 	resentCount, outcomesByBatch := 0, map[uint32]batchOutcome{}
 	for key, row := range c.unacknowledgedRows {
 		switch state, _ := c.findKey(xxhash.Sum64String(key.key)); {
@@ -59,7 +62,9 @@ func (i *importer) resolveUnacknowledgedRows(ctx context.Context) error {
 		case i.options.UnacknowledgedRows == WriteRows:
 			row.outcome = rowUnwritten
 		default:
-			undecidedKeys = append(undecidedKeys, key.key)
+			if undecidedKeys = append(undecidedKeys, key.key); row.isCommitted {
+				cause = "an import of release 7578b9bf has not recorded whether a --condition declined"
+			}
 		}
 		for _, rowIndex := range row.rowIndexes {
 			c.isRowKnown[rowIndex] = row.outcome == rowWritten
@@ -78,10 +83,10 @@ func (i *importer) resolveUnacknowledgedRows(ctx context.Context) error {
 		}
 	}
 	if slices.Sort(undecidedKeys); len(undecidedKeys) > 0 {
-		return fmt.Errorf("an interrupted import got no acknowledgement for %d rows that are not stored as it sent them, such as %.64q; "+
+		return fmt.Errorf("%s %d rows that are not stored as it sent them, such as %.64q; "+
 			"either it did not write them, or they were deleted or updated since; pass --unacknowledged-rows %s to leave them as they are, "+
 			"or pass --unacknowledged-rows %s and then repeat any deletes and updates of them",
-			len(undecidedKeys), undecidedKeys[:min(len(undecidedKeys), 5)], SkipRows, WriteRows)
+			cause, len(undecidedKeys), undecidedKeys[:min(len(undecidedKeys), 5)], SkipRows, WriteRows)
 	}
 	if resentCount > 0 {
 		i.options.ReportNotice(fmt.Sprintf("Rows sent again: %d, for which an interrupted import got no acknowledgement, and which are not stored as it sent them.", resentCount))
@@ -99,7 +104,12 @@ func (b sentBatch) recordOutcome(outcome batchOutcome) error {
 		return err
 	}
 	defer file.Close()
-	return cmp.Or(recordOutcome(file, b.id, outcome), file.Sync())
+	err = cmp.Or(recordOutcome(file, b.id, outcome), file.Sync())
+	if err == nil && b.run.hasEarlierFormat() {
+		// The modification time orders such runs.
+		return os.Chtimes(b.run.path, time.Time{}, b.run.StartTime)
+	}
+	return err
 }
 
 func (i *importer) countRows(ctx context.Context) (client.CountResult, error) {
@@ -127,6 +137,9 @@ func (i *importer) findOutcomes(ctx context.Context) error {
 			if sent := row.inserted; sent != nil && stored != nil && stored.Version >= sent.Version &&
 				(sent.Version != 0 || areRowsEqual(*stored, *sent, i.schema, i.space.Type)) {
 				row.outcome = rowWritten
+			} else if stored == nil && row.isCommitted {
+				// No condition declines an absent key, so a delete has followed the write or has a higher version.
+				row.outcome = rowWritten
 			}
 		}
 	}
@@ -139,7 +152,7 @@ func (i *importer) findOutcomes(ctx context.Context) error {
 	type commitUnit struct{ batchIndex, shardIndex uint32 }
 	differentRows := map[commitUnit][]*unacknowledgedRow{}
 	for key, row := range c.unacknowledgedRows {
-		if row.outcome == rowUnknown && row.inserted != nil && c.batches[key.batchIndex].run.isProven {
+		if row.outcome == rowUnknown && row.inserted != nil && !row.isCommitted && c.batches[key.batchIndex].run.isProven {
 			unit := commitUnit{key.batchIndex, shard.RouteKey(key.key, uint32(i.collection.ShardCount))}
 			differentRows[unit] = append(differentRows[unit], row)
 		}

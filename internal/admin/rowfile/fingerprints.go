@@ -18,6 +18,8 @@ const (
 	contentSampleSize = 16 << 10
 	// maxEmptyTextSize exceeds the size of a compressed JSON file without rows.
 	maxEmptyTextSize = 512
+	// conversionVersion must rise with each change of the values that a reader returns for an unchanged file.
+	conversionVersion = 1
 )
 
 // Fingerprints let a later import recognize a part of a dataset. Each includes the key prefix. A pipe has none.
@@ -145,6 +147,6 @@ func (d *Dataset) HashConversion() uint64 {
 		}
 	}
 	o := d.options
-	return xxhash.Sum64(fmt.Appendf(nil, "%q %v %q %q", []string{o.KeyColumn, o.VectorColumn, o.VersionColumn, o.VectorBytes},
-		[]bool{o.HasNoKeyColumn, o.HasNoVersionColumn, o.AcceptsVersions}, slices.Sorted(slices.Values(o.IgnoredColumns)), slices.Sorted(maps.Keys(partitionTypes))))
+	return xxhash.Sum64(fmt.Appendf(nil, "%d %q %v %q %q", conversionVersion, []string{o.KeyColumn, o.VectorColumn, o.VersionColumn, o.VectorBytes},
+		[]bool{o.HasNoKeyColumn, o.HasNoVersionColumn}, slices.Sorted(slices.Values(o.IgnoredColumns)), slices.Sorted(maps.Keys(partitionTypes))))
 }

@@ -17,6 +17,9 @@ import (
 // maxImportHistorySize is small because a history is part of the catalog, which every node holds, and of each snapshot.
 const maxImportHistorySize = 256 << 10
 
+// minRunFingerprintCount fingerprints stay in a run until it is removed. Its first ones are those of its inputs.
+const minRunFingerprintCount = 16
+
 func decodeImportHistory(catalog *metastore.CatalogState, collectionID uint64) (*veclogv1.ImportHistory, error) {
 	// A gateway of an earlier release returns the same code.
 	if err := feature.Require(catalog.FeatureVersion, feature.Version6); err != nil {
@@ -101,9 +104,22 @@ func addImportRun(history *veclogv1.ImportHistory, added *veclogv1.ImportRun) er
 	}
 	history.Runs = slices.DeleteFunc(history.Runs, func(run *veclogv1.ImportRun) bool { return len(run.Fingerprints) == 0 })
 	history.Runs = append(history.Runs, &veclogv1.ImportRun{Id: added.Id, Sequence: lastSequence + 1, Fingerprints: added.Fingerprints})
+	truncateImportHistory(history)
+	return nil
+}
+
+// truncateImportHistory enforces maxImportHistorySize. It shortens the earlier runs before it removes any, because one
+// fingerprint of an input suffices to continue its run.
+func truncateImportHistory(history *veclogv1.ImportHistory) {
+	const fingerprintSize = 8
+	excessSize := history.SizeVT() - maxImportHistorySize
+	for _, run := range history.Runs[:len(history.Runs)-1] {
+		removedCount := max(0, min((excessSize+fingerprintSize-1)/fingerprintSize, len(run.Fingerprints)-minRunFingerprintCount))
+		run.Fingerprints = run.Fingerprints[:len(run.Fingerprints)-removedCount]
+		excessSize -= removedCount * fingerprintSize
+	}
 	// SizeVT of a run omits its tag and length, so the loop can remove slightly more than necessary.
-	for excessSize := history.SizeVT() - maxImportHistorySize; excessSize > 0; history.Runs = history.Runs[1:] {
+	for ; excessSize > 0; history.Runs = history.Runs[1:] {
 		excessSize -= history.Runs[0].SizeVT()
 	}
-	return nil
 }

@@ -23,7 +23,7 @@ func TestImportRunTakesOverOnlyTheFingerprintsOfRunsThatItHasSeen(t *testing.T) 
 
 func TestFullImportHistoryLosesItsEarliestRuns(t *testing.T) {
 	history := &veclogv1.ImportHistory{}
-	const runCount, smallFingerprintCount = 300, 100
+	const runCount, smallFingerprintCount = 3000, 10
 	for sequence := uint64(1); sequence <= runCount; sequence++ {
 		run := &veclogv1.ImportRun{Id: sequence, Sequence: sequence, Fingerprints: make([]uint64, smallFingerprintCount)}
 		if sequence == runCount {
@@ -37,4 +37,20 @@ func TestFullImportHistoryLosesItsEarliestRuns(t *testing.T) {
 	require.LessOrEqual(t, history.SizeVT(), maxImportHistorySize)
 	require.Greater(t, history.SizeVT(), maxImportHistorySize*9/10)
 	require.EqualValues(t, runCount+1-len(history.Runs), history.Runs[0].Id)
+}
+
+func TestFullImportHistoryKeepsTheInputsOfLargeRuns(t *testing.T) {
+	history := &veclogv1.ImportHistory{}
+	const runCount = 5
+	for sequence := uint64(1); sequence <= runCount; sequence++ {
+		run := &veclogv1.ImportRun{Id: sequence, Sequence: sequence}
+		for index := range uint64(limits.MaxImportFingerprintCount) {
+			run.Fingerprints = append(run.Fingerprints, sequence<<32+index)
+		}
+		require.NoError(t, addImportRun(history, run))
+		require.LessOrEqual(t, history.SizeVT(), maxImportHistorySize)
+	}
+	require.Len(t, history.Runs, runCount)
+	require.Equal(t, uint64(1)<<32, history.Runs[0].Fingerprints[0])
+	require.Len(t, history.Runs[runCount-1].Fingerprints, limits.MaxImportFingerprintCount)
 }
