@@ -1,7 +1,6 @@
 package test
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -68,15 +67,17 @@ func TestDescriptionOfAStandbyIndexWaitsForNoRecall(t *testing.T) {
 	c.cluster.AddFaults("query", faults.Rule{Point: scheduler.FaultReadStep, Action: faults.Delay, Delay: time.Minute})
 	c.cluster.RestartNodes("gateway")
 
-	// The timeout is below the wait for a recall, and all attempts end before the delayed measurement does.
+	// An attempt that waits takes recallTimeout, and all attempts end before the delayed measurement does.
+	const recallTimeout = 2 * time.Second
 	var index client.Index
-	err := context.DeadlineExceeded
-	for attempt := 0; attempt < 10 && err != nil; attempt++ {
-		ctx, cancel := context.WithTimeout(t.Context(), 1900*time.Millisecond)
-		index, err = c.cluster.Client.DescribeIndex(ctx, c.Name)
-		cancel()
+	duration := recallTimeout
+	for attempt := 0; attempt < 10 && duration >= recallTimeout; attempt++ {
+		startTime := time.Now()
+		described, err := c.cluster.Client.DescribeIndex(t.Context(), c.Name)
+		require.NoError(t, err)
+		index, duration = described, time.Since(startTime)
 	}
-	require.NoError(t, err)
+	require.Less(t, duration, recallTimeout)
 	require.Equal(t, client.IndexReady, index.State)
 	require.Zero(t, index.MeasuredRecall)
 }

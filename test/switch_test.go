@@ -261,23 +261,22 @@ func TestLateWriteUndoesNoTakedownAfterASwitchBack(t *testing.T) {
 
 func TestNewWriteOutlastsALogRestartAfterASwitchBack(t *testing.T) {
 	t.Parallel()
-	c, source := startAliasedSource(t)
+	c, _ := startAliasedSource(t)
 	switchAlias(t, c, "v1", "v2")
 	requireCommand(t, c, "collection", "demote", "v1")
 	switchAlias(t, c, "v2", "v1")
-	// The idle group records its log time every 5 to 10 s, and the restart must add less than the rest of this interval to the write's age.
-	time.Sleep(40 * time.Second)
-	ctx, stub := harness.NewContext(t), dialGateway(t, c)
-	issued, err := stub.GetWriteTicket(ctx, &veclogv1.GetWriteTicketRequest{})
-	require.NoError(t, err)
+	insertRows(t, c.Client, "photos", client.Row{Key: "earlier", Vector: []float32{1, 1}})
+	// The idle group records its log time every 5 to 10 s, so the outage may last for at least 20 s.
+	time.Sleep(30 * time.Second)
 	c.KillNodes("log")
-	time.Sleep(12 * time.Second)
+	result := make(chan error, 1)
+	go func() {
+		_, err := c.Client.Insert(t.Context(), "photos", []client.Row{{Key: "new", Vector: []float32{1, 1}}})
+		result <- err
+	}()
+	time.Sleep(8 * time.Second)
 	c.StartNodes("log")
-	_, err = stub.Insert(ctx, &veclogv1.InsertRequest{
-		Collection: "photos", ExpectedId: source.ID, WriteTicket: issued.WriteTicket, Rows: []*veclogv1.Row{{Key: "new", Vector: []float32{1, 1}}},
-		Producer: &veclogv1.Producer{Id: []byte("0123456789abcdef"), Sequence: 1},
-	})
-	require.NoError(t, err)
+	require.NoError(t, <-result)
 }
 
 func TestSwitchBesideALostZoneIsRefusedBeforeItsFence(t *testing.T) {
