@@ -465,3 +465,8 @@ The [journal](../README.md) has the design decisions.
 | [declaration-uses-old-addresses](declaration-uses-old-addresses.md) | `declare-lost` calls the former addresses of log nodes | Open |
 | [learner-misses-rebuild](learner-misses-rebuild.md) | A meta node that is catching up misses a rebuild | Open |
 | [large-packets-stop-seals](large-packets-stop-seals.md) | A node that loses only large packets stops seals | Open |
+| [canceled-switch-undoes-demotion](canceled-switch-undoes-demotion.md) | A canceled switch promoted a source that had been demoted | Fixed |
+| [outage-after-switch-back](outage-after-switch-back.md) | A log restart failed new writes long after a switch back | Fixed |
+| [switch-waits-for-recall](switch-waits-for-recall.md) | A switch waited for a recall measurement under its fence | Fixed |
+| [standby-keeps-attribute-types](standby-keeps-attribute-types.md) | A standby followed a switch to other attribute types | Fixed |
+| [rebuild-revives-deleted-snapshot](rebuild-revives-deleted-snapshot.md) | A rebuild gave two snapshots one name | Fixed |

@@ -7,6 +7,7 @@ A leftover `VECLOG_PURGE` made a plain drop final.
 
 **Fix.** The flags in `commandLineFlags` ignore their variables, and the command says so. They destroy data, select what is destroyed or left out, or skip a check.
 `--condition` and `--expected-id` still come from the environment, because ignoring them would widen a delete. A rebuild refuses to declare a log node lost that offers a copy.
+A second test found `--ambiguous-rows` and `snapshot create --retention` missing from the list, and `update --set` was added with them.
 
 A list of the permitted flags would also cover future ones, but would break documented uses such as `VECLOG_TO` for a backup. An error instead of a message would stop `declare-lost` in every pod.
 

@@ -9,8 +9,10 @@ A conflict now needs a write while the search waits on that one node. This needs
 
 The original case now answers all 5 searches in 0.6 to 0.8 s, beside 583 writes/s.
 
+The first version asked that shard for the content of all candidates. An independent test showed that 11 to 14 of 150 searches with 5,000 candidates of 15 KB then exceeded the response limit. It now does so only if the merge selects a row without content.
+
 **Cost.** The first attempt is unchanged. A later one takes one more round trip and no shared plan, and the recall meter does not sample it.
 
 **Limit.** A search still repeats while its row changes faster than it passes the queue of an overloaded query node.
 
-**Tests.** `TestSearchByAFrequentlyRewrittenKeyUsesTheVectorOfItsShard`, `TestSearchWithTheStoredVectorIgnoresAnOutdatedOne`, `TestSearchesByARewrittenKeyUseOneOfItsVectors`.
+**Tests.** `TestSearchByAFrequentlyRewrittenKeyUsesTheVectorOfItsShard`, `TestSearchWithTheStoredVectorIgnoresAnOutdatedOne`, `TestSearchesByARewrittenKeyUseOneOfItsVectors`, `TestSearchByARewrittenKeyReadsOnlyTheContentOfItsHits`.

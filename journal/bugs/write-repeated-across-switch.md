@@ -12,6 +12,6 @@ Fencing abandoned writes in every former target was the alternative for the seco
 
 **Open.** A resend still applies again after a move to another cluster, or if the source is dropped within those 5 minutes. Copying the retry tables needs a way to list them, a second routing key because only a hash of the ID is stored, and an incremental transfer of millions of entries to stay within the pause. That was not built. A partly committed resend reports only the skipped keys of its remaining rows.
 
-**Cost.** One more log round trip for each recent predecessor, only for writes with a `request_id`. The median of 300 sequential inserts after two switches was 5.2, 6.7 and 5.3 ms, against 6.1, 4.6 and 5.0 ms for 7578b9bf, on a loaded machine. Those writes fail retryably while a predecessor's log is unavailable. A row write pays one comparison, and a log snapshot has one more field. Log time stands still while a whole group is down, so shortly after a switch back, or in a group without a write since, such an outage can make a retry fail finally although it is new. `TestSimulationWithFences` showed that at seed 55, and now permits this refusal.
+**Cost.** One more log round trip for each recent predecessor, only for writes with a `request_id`. The median of 300 sequential inserts after two switches was 5.2, 6.7 and 5.3 ms, against 6.1, 4.6 and 5.0 ms for 7578b9bf, on a loaded machine. Those writes fail retryably while a predecessor's log is unavailable. A row write pays one comparison, and a log snapshot has one more field. Log time stands still while a whole group is down, so [shortly after a switch back](outage-after-switch-back.md) such an outage can make a retry fail finally although it is new. `TestSimulationWithFences` showed that at seed 55, and now permits this refusal.
 
 **Test.** `TestResendAppliesOnceAcrossSwitches`, `TestResendWritesOnlyTheRowsThatTheSourceHasNotCommitted` and `TestLateWriteUndoesNoTakedownAfterASwitchBack`. `TestResendAppliesOnceAfterThePurgeOfItsSource` is expected to fail.
