@@ -41,7 +41,9 @@ func (g *codebookLists) maintainCodedColumns() {
 		if terms == nil {
 			continue
 		}
-		keys := terms.ListScalarColumns(maxCodeIdleTime)
+		inheritedKeys := g.listInheritedKeys()
+		isSuccessorComplete := len(inheritedKeys) > 0 && g.isComplete()
+		keys := slices.Concat(inheritedKeys, terms.ListScalarColumns(maxCodeIdleTime))
 		g.codeMutex.Lock()
 		for _, column := range g.getCodedColumns() {
 			g.refreshColumn(column, slices.Contains(keys, column.key), refusalTimes)
@@ -50,14 +52,34 @@ func (g *codebookLists) maintainCodedColumns() {
 		index := slices.IndexFunc(keys, func(key termquery.Column) bool {
 			return refusalTimes[key].IsZero() && g.getCodedColumns().findColumn(key) == nil
 		})
-		if index >= 0 && len(g.getCodedColumns()) < maxCodedColumnCount && !terms.IsBuilding() && len(g.listMissingShards(g.collection.listShards())) == 0 {
-			if !g.openColumn(keys[index], &columnUsage{}, 1) {
-				refusalTimes[keys[index]] = time.Now()
-			}
+		canOpen := index >= 0 && len(g.getCodedColumns()) < maxCodedColumnCount && !terms.IsBuilding() &&
+			len(g.listMissingShards(g.collection.listShards())) == 0
+		if isSuccessorComplete && (!canOpen || index >= len(inheritedKeys)) {
+			g.hasTriedInheritedCodes.Store(true)
+		}
+		if canOpen && !g.openColumn(keys[index], &columnUsage{}, 1) {
+			refusalTimes[keys[index]] = time.Now()
 		}
 		g.codeMutex.Unlock()
 		pause = max(checkInterval, fillPauseRatio*time.Since(startTime))
 	}
+}
+
+// listInheritedKeys returns the attributes whose codes searches use in the serving lists, if g is going to replace those.
+func (g *codebookLists) listInheritedKeys() (keys []termquery.Column) {
+	if serving := g.collection.serving.Load(); serving != nil && serving != g {
+		for _, column := range serving.getCodedColumns() {
+			if column.getIdleTime() < minReplacedIdleTime {
+				keys = append(keys, column.key)
+			}
+		}
+	}
+	return keys
+}
+
+// awaitsCodes reports whether filters would lose their codes if g began to serve now. It does not wait for codes that cannot be opened.
+func (g *codebookLists) awaitsCodes() bool {
+	return !g.hasTriedInheritedCodes.Load() && len(g.listInheritedKeys()) > 0
 }
 
 // refreshColumn closes, replaces or fills column, if that is due. It adds a failed replacement to refusalTimes.

@@ -60,6 +60,8 @@ type codebookLists struct {
 	// codeMutex serializes the changes of codedColumns.
 	codeMutex      sync.Mutex
 	columnRequests chan termquery.Column
+	// hasTriedInheritedCodes is set once no result of listInheritedKeys remains to be opened.
+	hasTriedInheritedCodes atomic.Bool
 
 	ctx         context.Context
 	cancel      context.CancelFunc

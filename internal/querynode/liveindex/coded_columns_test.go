@@ -14,12 +14,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -66,7 +68,7 @@ func (f *listFixture) searchByCodes(compiled *filter.Filter) (hitCount int) {
 		isMatch, _ := compiled.Match(row.GetKey(), row.GetAttributes())
 		return isMatch
 	}
-	result, _, err := search.FindHits(f.ctx, query)
+	result, _, err := search.FindHits(f.t.Context(), query)
 	require.NoError(f.t, err)
 	require.Less(f.t, result.RefinedRowCount, query.TopK/2)
 	return len(result.Hits)
@@ -192,5 +194,39 @@ func TestCodesOutlastAFailedReplacement(t *testing.T) {
 		require.Len(t, f.getCodedColumns(), 1)
 		require.NotSame(t, first.codes, f.getCodedColumns()[0].codes)
 		require.Equal(t, 111, f.searchByCodes(compiled))
+	})
+}
+
+func TestNewCodebookServesOnlyWithTheCodesThatSearchesUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		generator, base := trainBase(t)
+		f := startListFixture(t, base, 1<<30)
+		f.overwriteRows(generator.FillRow)
+		compiled, err := filter.Compile(`key.startsWith("1")`)
+		require.NoError(t, err)
+		f.indexTerms(compiled)
+		time.Sleep(2 * checkInterval)
+		// With this many lists the build takes a slot, and needs no idle core.
+		trainer := ivf.NewTrainer(base.Space(), outgrownListRatio*base.ListCount(), 1)
+		addTrainingRows(generator.FillRow, f.log.Dimension, trainer.AddRow)
+		successor, err := trainer.Train(t.Context(), 1)
+		require.NoError(t, err)
+		synctest.Wait()
+		// A build holds the shard's mutex, which the fixture's function takes. No more rows arrive.
+		lastView, _ := f.shard.acquireView()
+		defer lastView.Release()
+		f.shard.acquireView = func() (replica.View, bool) {
+			lastView.Retain()
+			return lastView, true
+		}
+		c, metadata := f.collection, &metapb.Index{TargetRecall: 0.95, Codebook: &metapb.Codebook{Id: 2}}
+		c.evictionLock, c.waiting = &mirrorLock{collection: c}, loadedCodebook{id: 2, codebook: successor}
+		defer c.closeLists(func(g *codebookLists) bool { return g.id == 2 })
+		for startTime := time.Now(); c.serving.Load().id != 2; time.Sleep(checkInterval / 10) {
+			require.Less(t, time.Since(startTime), time.Minute)
+			require.Equal(t, 111, f.searchByCodes(compiled))
+			require.NoError(t, c.reconcileLists(t.Context(), metadata))
+			require.Equal(t, 111, f.searchByCodes(compiled))
+		}
 	})
 }

@@ -263,7 +263,8 @@ func (c *Collection) reconcileLists(ctx context.Context, metadata *metapb.Index)
 	}
 	err := c.followExtensions(ctx, metadata, current.Id)
 	// Without its extensions, a new base could make searches much slower than the serving one, unless those cannot be built.
-	if g, serving := c.findLists(current.Id), c.serving.Load(); serving != g && g.isComplete() && (serving == nil || g.getLayers().hasExtensionsOf(metadata) || err != nil) {
+	g, serving := c.findLists(current.Id), c.serving.Load()
+	if serving != g && g.isComplete() && !g.awaitsCodes() && (serving == nil || g.getLayers().hasExtensionsOf(metadata) || err != nil) {
 		c.serving.Store(g)
 		c.logger.Info("searches use a new codebook", "list_count", g.getLayers().codebook.ListCount())
 		c.closeLists(func(other *codebookLists) bool { return other.id != g.id })
