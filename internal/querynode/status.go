@@ -52,6 +52,8 @@ func (n *queryNode) checkShardsLoaded(context.Context) (err error) {
 			err = errors.New("a shard is loading")
 		} else if err == nil && served.isRebuildingTextIndex(held[served.id.Collection].indexes) {
 			err = errors.New("a shard is building its text index")
+		} else if err == nil && held[served.id.Collection].indexes.terms.IsCompletingLoad(served.id.Index, served.applied.Load()) {
+			err = errors.New("a shard is indexing the attributes of filters")
 		}
 	}
 	return err

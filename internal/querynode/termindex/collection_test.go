@@ -412,3 +412,25 @@ func TestOnlyFlushesAndTheirMergesTakeTheCoresOfCheapReads(t *testing.T) {
 	<-f.getColumn("id", termquery.KindValues).flushes.request()
 	require.Positive(t, urgentTurnCount.Load())
 }
+
+func TestLoadIsIncompleteUntilItsTermsAreBuilt(t *testing.T) {
+	f := newFixture(t, 1, nil)
+	f.writeColors(0, 10, "red")
+	f.requireIndexed(colorFilter)
+	f.faults.SetRules(faults.Rule{Point: FaultWriteFile, Action: faults.Hang})
+	expired, cancel := context.WithCancel(t.Context())
+	cancel()
+	view, _ := f.shards[0].acquireView()
+	defer view.Release()
+	f.shards[0].index.AddRebuiltRows(expired, &view)
+	require.True(t, f.collection.IsCompletingLoad(0, 10))
+
+	f.faults.SetRules()
+	f.waitUntilIdle()
+	require.False(t, f.collection.IsCompletingLoad(0, 10))
+
+	f.faults.SetRules(faults.Rule{Point: FaultWriteFile, Action: faults.Hang})
+	f.lookUp("attributes.id == 1").Release()
+	require.True(t, f.collection.LacksTerms(0, 10))
+	require.False(t, f.collection.IsCompletingLoad(0, 10), "a first filter leaves the node ready")
+}

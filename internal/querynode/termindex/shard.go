@@ -23,6 +23,8 @@ type Shard struct {
 	checkpoint atomic.Uint64
 	// end is the last position that has been offered to the columns.
 	end atomic.Uint64
+	// isLoadIncomplete is set from a timeout of AddRebuiltRows until IsCompletingLoad finds the terms built.
+	isLoadIncomplete atomic.Bool
 
 	// mutex serializes the changes of end, and guards the fields below. It is acquired before a column's.
 	mutex    sync.Mutex
@@ -69,11 +71,25 @@ func (s *Shard) AddRebuiltRows(ctx context.Context, view *replica.View) {
 	if view.Applied() > 0 {
 		ctx, cancel := context.WithTimeout(ctx, maxLoadDelay)
 		defer cancel()
-		_ = s.collection.waitForBuilds(ctx, s.collection.getColumns()) // The build continues after a timeout.
+		// The build continues after a timeout.
+		s.isLoadIncomplete.Store(s.collection.waitForBuilds(ctx, s.collection.getColumns()) != nil)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.loadingView = nil
+}
+
+// IsCompletingLoad is LacksTerms for the builds that the load of a shard has started. That of a later first filter does not count.
+func (c *Collection) IsCompletingLoad(shardIndex uint32, applied uint64) bool {
+	s := c.shards[shardIndex].Load()
+	if s == nil || !s.isLoadIncomplete.Load() {
+		return false
+	}
+	lacksTerms := c.LacksTerms(shardIndex, applied)
+	if !lacksTerms {
+		s.isLoadIncomplete.Store(false)
+	}
+	return lacksTerms
 }
 
 func (s *Shard) trimColumns(end uint64) {
