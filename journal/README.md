@@ -109,6 +109,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [query-views](query-views.md) | The data structures of a replica | Current |
 | [query-handoff](query-handoff.md) | Handoff by position, compared with Milvus | Current |
 | [query-memory](query-memory.md) | Spilling growing rows | Current |
+| [read-memory-budget](read-memory-budget.md) | One memory budget for the reads of a query node | Current |
 | [index-memory-admission](index-memory-admission.md) | Refusing inserts before the key indexes are full | Current |
 | [seal-source](seal-source.md) | Downloading a seal or re-encoding it | Current |
 | [cache-scrub](cache-scrub.md) | Detecting corruption of mapped files | Current |
@@ -168,6 +169,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [attribute-filters](attribute-filters.md) | Evaluating CEL on stored bytes | Current |
 | [attribute-index](attribute-index.md) | Inverted indexes for exact filtered searches | Superseded by [term-index](term-index.md) |
 | [term-index](term-index.md) | Tiered term files across shards, against vellum and roaring | Current |
+| [build-priority](build-priority.md) | Term builds yield to reads, and what waits for them | Current |
 | [text-index](text-index.md) | BM25 on the term index, the collection's statistics, and tantivy | Current |
 | [analyzer-versions](analyzer-versions.md) | Rebuilding a text index with other words while it serves | Current |
 | [facets-and-order](facets-and-order.md) | Exact facets from ordinals and postings, and ordered pages from ranges of the term index | Current |

@@ -96,5 +96,5 @@ That is the likely cause of the [10.2 GB](marketplace-time.md) on 32 cores, whic
 Idle searchers had no limit in bytes. Each choice of extensions has its own pool, and a cheap search that reuses a large searcher keeps it from expiring.
 Those above 6 MiB now share a sixteenth of the node's memory limit, and at most 1 GiB; a further one is left to the collector. Only a unit test checks that. Its effect on a node's memory and CPU time was not measured.
 
-**The buffers of running searches still have no common limit.** The scheduler bounds only their number, to about the cores plus 64 for each collection and kind of read.
+**The buffers of running searches had no common limit** (superseded by [read-memory-budget](read-memory-budget.md)). The scheduler bounds only their number, to about the cores plus 64 for each collection and kind of read.
 They count towards the collector's limit, but no budget reserves them (`TestRunningSearchesStayWithinTheMemoryLimit`). A bound needs a search to wait or be refused while it grows, which was not built.

@@ -470,3 +470,10 @@ The [journal](../README.md) has the design decisions.
 | [switch-waits-for-recall](switch-waits-for-recall.md) | A switch waited for a recall measurement under its fence | Fixed |
 | [standby-keeps-attribute-types](standby-keeps-attribute-types.md) | A standby followed a switch to other attribute types | Fixed |
 | [rebuild-revives-deleted-snapshot](rebuild-revives-deleted-snapshot.md) | A rebuild gave two snapshots one name | Fixed |
+| [reinserted-keys-memory](reinserted-keys-memory.md) | Reinserted keys kept the memory of their tombstones | Fixed |
+| [term-memtables-memory](term-memtables-memory.md) | The term memtables of many collections exceeded the memory limit | Fixed |
+| [read-buffers-memory](read-buffers-memory.md) | Waiting counts and running searches exceeded the memory limit | Fixed |
+| [feed-waits-memory](feed-waits-memory.md) | Waits for changes exceeded a gateway's memory limit | Fixed |
+| [first-filter-refuses-searches](first-filter-refuses-searches.md) | A first filter, or one on absent attributes, refused other searches | Fixed |
+| [switch-without-terms](switch-without-terms.md) | A switch moved all filters to a target without terms | Fixed |
+| [codes-dropped-without-successor](codes-dropped-without-successor.md) | Working codes were dropped without a successor | Fixed |
