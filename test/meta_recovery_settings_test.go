@@ -110,6 +110,22 @@ func TestRebuildKeepsOnlyTheLastSnapshotOfAName(t *testing.T) {
 	}
 }
 
+func TestRebuildKeepsTheSnapshotOfALaterDroppedCollection(t *testing.T) {
+	t.Parallel()
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}
+	cluster.CreateCollection(client.Collection{Name: "photos", ShardCount: 1}).InsertKeys(0, 10)
+	kept := cluster.CreateCollection(client.Collection{Name: "kept", ShardCount: 1})
+	cluster.rebuildWithoutChanges(func() {
+		requireCommand(t, cluster.Cluster, "snapshot", "create", "photos", "last")
+		requireCommand(t, cluster.Cluster, "collection", "drop", "photos")
+		// A flush records the catalog in the store.
+		kept.InsertKeys(0, 1)
+		kept.Flush()
+	})
+	requireCommand(t, cluster.Cluster, "restore", "--collection", "photos", "--snapshot", "last", "--as", "copy")
+	require.Len(t, scanRowsByKey(t, cluster.Client, "copy"), 10)
+}
+
 func TestRebuildTakesLaterWriteStatesFromTheLogs(t *testing.T) {
 	t.Parallel()
 	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}

@@ -76,8 +76,11 @@ func (c *Cluster) recoverSnapshot(ctx context.Context, draft *metastore.Recovery
 	record := draft.State.CollectionSnapshots[key.ID].CloneVT()
 	switch collectionID := snapshot.Settings.Schema.Id; {
 	case record.GetIsComplete():
-	case key.ID == collectionID || !slices.Contains(collectionIDs, collectionID):
-		addRisk("is lost, because its collection is not rebuilt.")
+	case key.ID == collectionID:
+		addRisk("is lost, because it belongs to a later drop.")
+		return nil
+	case draft.State.IsDropped(collectionID) && !slices.Contains(collectionIDs, collectionID):
+		// No snapshot is completed after the tombstone, so this one was deleted.
 		return nil
 	default:
 		if record == nil {
@@ -96,9 +99,11 @@ func (c *Cluster) recoverSnapshot(ctx context.Context, draft *metastore.Recovery
 
 // newSnapshotRecord knows the retention only of a scheduled snapshot.
 func newSnapshotRecord(key bucket.SnapshotKey, settings *metapb.CollectionSettings) *metapb.CollectionSnapshot {
-	record := &metapb.CollectionSnapshot{Id: key.ID, Name: key.Name, RequestId: key.Name, Settings: settings, CreateUnixMs: key.CreateUnixMillis}
+	record := &metapb.CollectionSnapshot{Id: key.ID, Name: key.Name, Settings: settings, CreateUnixMs: key.CreateUnixMillis}
+	// With its name as the request ID, a user's snapshot could pass for that of a running backup, which is never purged.
+	record.RequestId = fmt.Sprintf("recovered-%016x", key.ID)
 	if strings.HasPrefix(key.Name, bucket.ScheduledSnapshotPrefix) && settings.Schedule != nil {
-		record.Kind, record.RetentionMs = metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED, settings.Schedule.RetentionMs
+		record.Kind, record.RetentionMs, record.RequestId = metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED, settings.Schedule.RetentionMs, key.Name
 	}
 	return record
 }
