@@ -29,11 +29,12 @@ We wanted one identity, and needed three, because the metadata, the logs and the
 | Garbage collection | Manifest alone | Stops at a later copy, and keeps what overlaps a missing segment |
 | The document of a snapshot that the catalog lacks | Taken as deleted | Kept if it has a manifest that the metadata lacks |
 | An adopted seal, or one that an upload finds, against the log | Position | The sum of the row hashes, and the confirmed head |
-| `recover`: the store against the logs | The longer one | Row by row. The log's other rows follow those of the store |
+| `recover`: the store against the logs | The longer one | Row by row, and [by term](bugs/recover-applies-compacted-rows.md) where compaction has dropped the rows. The log's other rows follow those of the store |
+| A checkpoint that a rebuild takes from the store, against the log | None | [Row by row](bugs/rebuild-hides-rows-of-old-logs.md), before the log is truncated |
 | A query node's cached segments | Checksum | Unchanged |
 | A query node's term files | Collection ID and position | Also the branch |
 | A feed's cursor, and so a mirror's source | Collection ID and position | Also the branch and the head |
-| A mirror's target | None | The sum of its heads against the acknowledged rows |
+| A mirror's target | None | The sum of its heads against the acknowledged rows, which the checkpoint stores |
 
 ## Options that we rejected
 
@@ -66,7 +67,7 @@ A cursor of 256 shards grows from 370 to 727 characters. We did not time the res
 ## Limits
 
 - A branch ID has 22 bits, so one rollback in four million goes unnoticed in a log group. A position has no known branch after 128 later changes of its leader's process, or if it was written below feature version 6; only the head is then compared.
-- Only a flush node compares the logs with the store. Writes are acknowledged until it has done so. They stay in the log, and `recover` keeps them, but a rebuild of the metadata before it hides those at positions that the store has.
-- If compaction has dropped the last rows that both histories share, `recover` cannot tell them from new ones, and applies them again.
+- Only a flush node compares the logs with the store. Writes are acknowledged until it has done so. They stay in the log, and `recover` keeps them.
+- If compaction has dropped every stored row at the positions of a term, `recover` cannot tell whether that term's rows are old or new, and the operator must choose.
 - If the meta disks and all log disks are old, a snapshot that was created since is unknown. Its document stays only until `recover` replaces the collection, and not at all if no manifest had changed before it.
 - A mirror that is killed loses the last second of its cursors. A rollback of its source into that second goes unnoticed.

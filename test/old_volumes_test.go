@@ -78,16 +78,49 @@ func TestRecoveryFromOldVolumesKeepsFlushedAndLaterRows(t *testing.T) {
 			cluster.StartNodes("meta", "log", "query", "gateway")
 			keys = append(keys, insertNamedRows(t, cluster.Client, "photos", "later", counts.laterRows)...)
 			cluster.StartNodes("flush")
-			waitForOutput(t, cluster, "run `veclog recover photos`", 1, "status")
-			_, err := cluster.Client.Delete(newExpiringContext(t), "photos", []string{"absent"})
-			require.Error(t, err)
+			requireRecoveryOfKeys(t, cluster, keys)
+		})
+	}
+}
 
-			output, err := harness.RunCommand(t, "recover", "photos", "--accept-data-loss", "--object-store", cluster.GetObjectStoreURL(),
-				"--meta-endpoints", strings.Join(cluster.GetMetaEndpoints(), ","))
-			require.NoError(t, err, output)
-			c := cluster.NewClient(client.Config{})
-			keys = append(keys, insertNamedRows(t, c, "photos", "recovered", 1)...)
-			require.Len(t, getRows(t, c, "photos", keys...), len(keys))
+// requireRecoveryOfKeys requires that the cluster refuses writes and names `veclog recover`, and that the command keeps keys.
+func requireRecoveryOfKeys(t *testing.T, cluster *harness.Cluster, keys []string) {
+	waitForOutput(t, cluster, "run `veclog recover photos`", 1, "status")
+	_, err := cluster.Client.Delete(newExpiringContext(t), "photos", []string{"absent"})
+	require.Error(t, err)
+
+	output, err := harness.RunCommand(t, "recover", "photos", "--accept-data-loss", "--object-store", cluster.GetObjectStoreURL(),
+		"--meta-endpoints", strings.Join(cluster.GetMetaEndpoints(), ","))
+	require.NoError(t, err, output)
+	c := cluster.NewClient(client.Config{})
+	keys = append(keys, insertNamedRows(t, c, "photos", "recovered", 1)...)
+	require.Len(t, getRows(t, c, "photos", keys...), len(keys))
+}
+
+func TestRebuildBesideOldLogsKeepsTheirLaterRows(t *testing.T) {
+	t.Parallel()
+	for name, laterRowCount := range map[string]int{"shorter log": 2, "longer log": 5} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := metaCluster{startSingleShardCluster(t), t}
+			keys := insertNamedRows(t, cluster.Client, "photos", "early", 2)
+			flushCollection(t, cluster.Cluster, "photos")
+			cluster.KillNodes()
+			restoreVolumes := copyVolumes(t, cluster.Cluster)
+			cluster.StartNodes()
+			keys = append(keys, insertNamedRows(t, cluster.Client, "photos", "flushed", 3)...)
+			flushCollection(t, cluster.Cluster, "photos")
+			cluster.KillNodes()
+			restoreVolumes()
+			cluster.StartNodes("meta", "log", "query", "gateway")
+			keys = append(keys, insertNamedRows(t, cluster.Client, "photos", "later", laterRowCount)...)
+
+			cluster.KillNodes()
+			cluster.DeleteNodeData("meta")
+			cluster.launchNodes("meta-0", "log-0", "log-1", "log-2")
+			cluster.declareLost("--object-store", cluster.GetObjectStoreURL())
+			cluster.StartNodes("flush", "query", "gateway")
+			requireRecoveryOfKeys(t, cluster.Cluster, keys)
 		})
 	}
 }

@@ -26,6 +26,7 @@ type recoverOptions struct {
 	objectStoreURL string
 	undropName     string
 	acceptDataLoss bool
+	ambiguousRows  quorumrecovery.AmbiguousRowPolicy
 }
 
 func newRecoverCommand() *cobra.Command {
@@ -40,6 +41,9 @@ func newRecoverCommand() *cobra.Command {
 			if command.Flags().Changed("as") && !backend.CollectionNamePattern.MatchString(options.undropName) {
 				return fmt.Errorf("--as is %q, expected a match of %s", options.undropName, backend.CollectionNamePattern)
 			}
+			if policy := options.ambiguousRows; policy != "" && policy != quorumrecovery.WriteAmbiguousRows && policy != quorumrecovery.SkipAmbiguousRows {
+				return fmt.Errorf("--ambiguous-rows is %q, expected skip or write", policy)
+			}
 			return options.run(command.Context(), command.OutOrStdout(), arguments[0])
 		},
 	}
@@ -48,6 +52,8 @@ func newRecoverCommand() *cobra.Command {
 	flags.StringVar(&options.objectStoreURL, "object-store", "", "URL of the cluster's object store (required)")
 	flags.StringVar(&options.undropName, "as", "", "recover the last unsealed drop of COLLECTION instead, and give it this `name`")
 	flags.BoolVar(&options.acceptDataLoss, "accept-data-loss", false, "replace the collection, giving up the writes that only absent replicas hold")
+	flags.StringVar((*string)(&options.ambiguousRows), "ambiguous-rows", "",
+		"`action` for rows of old log disks that may be older or newer than those of the object store: skip or write (default: stop)")
 	bindNodeCredentials(command, &options.meta)
 	cobra.CheckErr(command.MarkFlagRequired("meta-endpoints"))
 	cobra.CheckErr(command.MarkFlagRequired("object-store"))
@@ -55,7 +61,7 @@ func newRecoverCommand() *cobra.Command {
 }
 
 func (o *recoverOptions) run(ctx context.Context, output io.Writer, name string) (err error) {
-	cluster := quorumrecovery.Cluster{Connections: rpc.NewPool(o.meta.DialOptions...)}
+	cluster := quorumrecovery.Cluster{Connections: rpc.NewPool(o.meta.DialOptions...), AmbiguousRows: o.ambiguousRows}
 	defer cluster.Connections.Close()
 	if cluster.Objects, err = objectstore.Open(o.objectStoreURL, nil); err != nil {
 		return err

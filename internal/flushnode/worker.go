@@ -80,6 +80,15 @@ func (w *shardWorker) runEpoch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if current.IsLogUnverified {
+		if current, err = w.commitVerifiedManifest(ctx, current); err != nil {
+			if description := w.confirmConflict(ctx, err, current); description != "" {
+				w.setConflict(description)
+			}
+			_ = wait.Sleep(ctx, conflictRetryDelay) // The caller checks ctx.
+			return err
+		}
+	}
 	config := w.buildMachineConfig()
 	if config.ManifestAge, err = w.readManifestAge(ctx, current.Version); err != nil {
 		return err

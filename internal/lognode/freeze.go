@@ -33,12 +33,12 @@ func (s *peerServer) FreezeCollection(ctx context.Context, request *peerpb.Freez
 
 // ReadFrozenLog implements peerpb.PeerServer.
 func (s *peerServer) ReadFrozenLog(request *peerpb.ReadFrozenLogRequest, call peerpb.Peer_ReadFrozenLogServer) error {
-	sendRecords := func(_ *raftpb.Entry, records []logentry.Record) error {
+	sendRecords := func(entry *raftpb.Entry, records []logentry.Record) error {
 		for _, r := range records {
 			if r.ShardIndex != request.Shard || r.FirstPosition <= request.AfterPosition {
 				continue
 			}
-			if err := call.Send(&peerpb.FrozenRecord{FirstPosition: r.FirstPosition, Record: r.Bytes()}); err != nil {
+			if err := call.Send(&peerpb.FrozenRecord{FirstPosition: r.FirstPosition, Record: r.Bytes(), Term: entry.GetTerm()}); err != nil {
 				return err
 			}
 		}

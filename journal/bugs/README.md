@@ -294,6 +294,9 @@ The [journal](../README.md) has the design decisions.
 | [old-meta-disk-overwrites-copies](old-meta-disk-overwrites-copies.md) | An old meta disk overwrote the log nodes' copies of the catalog | Fixed |
 | [abandoned-seal-replaces-rows](abandoned-seal-replaces-rows.md) | A seal of an abandoned history replaced newly acknowledged rows | Fixed |
 | [mirror-skips-after-rollback](mirror-skips-after-rollback.md) | A mirror skipped rows after a rollback of either cluster | Fixed |
+| [mirror-stores-outdated-checkpoint](mirror-stores-outdated-checkpoint.md) | A restarted mirror missed a rollback of its target | Fixed |
+| [rebuild-hides-rows-of-old-logs](rebuild-hides-rows-of-old-logs.md) | A rebuild of the metadata hid the rows that old log disks had acknowledged | Fixed |
+| [recover-applies-compacted-rows](recover-applies-compacted-rows.md) | A recovery from old disks undid flushed deletes and overwrites | Fixed |
 | [term-files-of-another-history](term-files-of-another-history.md) | A query node kept the terms of rows that a rollback had undone | Fixed |
 | [meta-five-restart-waits](meta-five-restart-waits.md) | One of five meta nodes waited for two dead peers | Fixed |
 | [log-unavoidable-waits](log-unavoidable-waits.md) | Two intact log replicas wait where d25c06e served | Documented |

@@ -179,6 +179,9 @@ func (c *Cluster) recoverManifests(ctx context.Context, draft *metastore.Recover
 			if err != nil {
 				return fmt.Errorf("shard %d: %w", index, err)
 			}
+			// No log can be read without a meta quorum, so the next owner compares it with the segments.
+			isAdvanced := manifests[index].Checkpoint > surviving.Checkpoint
+			manifests[index].IsLogUnverified = surviving.IsLogUnverified || isAdvanced && draft.State.FeatureVersion >= feature.Version6
 			return nil
 		})
 	}

@@ -35,6 +35,8 @@ type Cluster struct {
 	Catalog     *metastore.Catalog
 	Objects     objectstore.Store
 	Connections *rpc.Pool
+	// AmbiguousRows applies to all shards.
+	AmbiguousRows AmbiguousRowPolicy
 }
 
 // PlanRecovery inspects the named collection and changes nothing.

@@ -66,7 +66,14 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	// The offset is zero unless the log has assigned positions of the object store again.
 	offset := copied.Checkpoint - tail.Checkpoint
 	visitRows := func(visit func(position uint64, row record.Row) error) error {
-		return c.visitLogs(ctx, source.ID, tail, func(position uint64, row record.Row) error { return visit(position+offset, row) })
+		return c.visitLogs(ctx, source.ID, tail, func(firstPosition, _ uint64, r record.Record) error {
+			for index, row := range r.Rows() {
+				if err := visit(firstPosition+uint64(index)+offset, row); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
 	seal, err := target.CreateSegment(ctx, manifest.SegmentID{Start: copied.Checkpoint, End: tail.LastPosition + offset}, func(writer *segment.Writer) error {
 		// A segment's columns precede its rows, so the log is read twice.
@@ -90,8 +97,11 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	return first, nil
 }
 
-// visitLogs visits the shard's rows in (plan.Checkpoint, plan.LastPosition].
-func (c Cluster) visitLogs(ctx context.Context, id shard.ID, plan ShardPlan, visit func(position uint64, row record.Row) error) error {
+// recordVisitor receives a record and the term of its entry, which is 0 if it is unknown.
+type recordVisitor func(firstPosition, term uint64, r record.Record) error
+
+// visitLogs visits the shard's records in (plan.Checkpoint, plan.LastPosition].
+func (c Cluster) visitLogs(ctx context.Context, id shard.ID, plan ShardPlan, visit recordVisitor) error {
 	afterPosition := plan.Checkpoint
 	for _, source := range plan.ListSources() {
 		if err := c.visitLog(ctx, id, source, afterPosition, visit); err != nil {
@@ -102,17 +112,21 @@ func (c Cluster) visitLogs(ctx context.Context, id shard.ID, plan ShardPlan, vis
 	return nil
 }
 
-// visitLog visits the shard's rows after afterPosition, through the record that holds source.LastPosition.
-func (c Cluster) visitLog(ctx context.Context, id shard.ID, source LogSource, afterPosition uint64, visit func(position uint64, row record.Row) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func (c Cluster) openLog(ctx context.Context, id shard.ID, source LogSource, afterPosition uint64) (peerpb.Peer_ReadFrozenLogClient, error) {
 	client, err := c.connectLogNode(source.Node)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	call, err := client.ReadFrozenLog(ctx, &peerpb.ReadFrozenLogRequest{
+	return client.ReadFrozenLog(ctx, &peerpb.ReadFrozenLogRequest{
 		CollectionId: id.Collection, Shard: id.Index, AfterPosition: afterPosition, Quarantine: source.Quarantine,
 	})
+}
+
+// visitLog visits the shard's records after afterPosition, through the one that holds source.LastPosition.
+func (c Cluster) visitLog(ctx context.Context, id shard.ID, source LogSource, afterPosition uint64, visit recordVisitor) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	call, err := c.openLog(ctx, id, source, afterPosition)
 	if err != nil {
 		return err
 	}
@@ -130,12 +144,10 @@ func (c Cluster) visitLog(ctx context.Context, id shard.ID, source LogSource, af
 		if err != nil {
 			return err
 		}
-		for _, row := range decoded.Rows() {
-			if err := visit(position, row); err != nil {
-				return err
-			}
-			position++
+		if err := visit(position, response.Term, decoded); err != nil {
+			return err
 		}
+		position += uint64(decoded.RowCount())
 	}
 	return nil
 }

@@ -25,14 +25,20 @@ import (
 type frozenLogServer struct {
 	peerpb.UnimplementedPeerServer
 	records [][]record.Row
+	// terms is nil, or parallel to records.
+	terms []uint64
 }
 
 func (s *frozenLogServer) ReadFrozenLog(request *peerpb.ReadFrozenLogRequest, call peerpb.Peer_ReadFrozenLogServer) error {
 	position := uint64(1)
-	for _, rows := range s.records {
+	for index, rows := range s.records {
 		if position > request.AfterPosition {
 			encoded := record.Format{Dimension: 1}.Build([]record.Write{{Rows: rows}}).Bytes()
-			if err := call.Send(&peerpb.FrozenRecord{FirstPosition: position, Record: encoded}); err != nil {
+			response := &peerpb.FrozenRecord{FirstPosition: position, Record: encoded}
+			if s.terms != nil {
+				response.Term = s.terms[index]
+			}
+			if err := call.Send(response); err != nil {
 				return err
 			}
 		}
@@ -42,11 +48,11 @@ func (s *frozenLogServer) ReadFrozenLog(request *peerpb.ReadFrozenLogRequest, ca
 }
 
 // startFrozenLog returns a cluster whose node log-1 serves records.
-func startFrozenLog(t *testing.T, records [][]record.Row) Cluster {
+func startFrozenLog(t *testing.T, records [][]record.Row, terms ...uint64) Cluster {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
-	peerpb.RegisterPeerServer(server, &frozenLogServer{records: records})
+	peerpb.RegisterPeerServer(server, &frozenLogServer{records: records, terms: terms})
 	go server.Serve(listener) //nolint:errcheck // It returns at Stop.
 	t.Cleanup(server.Stop)
 	meta := metatest.Start(t)

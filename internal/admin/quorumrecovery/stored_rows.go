@@ -3,7 +3,10 @@ package quorumrecovery
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
@@ -40,10 +43,22 @@ func readStoredState(ctx context.Context, objects bucket.Shard, committed manife
 // If log disks have returned from old copies, the object store has rows that they lack, and they may have acknowledged other rows at the
 // same positions since. Those rows are the later writes, so they follow all rows of the store.
 func (c Cluster) mergeStoredRows(ctx context.Context, plan *Plan, objects bucket.Shard, committed manifest.Manifest) (manifest.Manifest, ShardPlan, error) {
-	tail := plan.UpdateShard(objects.ID.Index, committed)
 	stored, isCommitted, err := readStoredState(ctx, objects, committed)
-	if err != nil || stored.Checkpoint == committed.Checkpoint {
-		return stored, tail, err
+	if err != nil {
+		return stored, ShardPlan{}, err
+	}
+	// The log and the store are known to be equal through shared.Checkpoint.
+	shared := committed
+	if committed.IsLogUnverified {
+		truncatedPosition, err := c.findTruncatedPosition(ctx, plan, objects.ID, committed.Checkpoint)
+		if err != nil {
+			return stored, ShardPlan{}, err
+		}
+		shared, isCommitted = manifest.Manifest{Checkpoint: truncatedPosition}, true
+	}
+	tail := plan.UpdateShard(objects.ID.Index, shared)
+	if stored.Checkpoint == shared.Checkpoint {
+		return stored, tail, nil
 	}
 	comparedEnd := min(stored.Checkpoint, tail.LastPosition)
 	if !tail.HasQuorum {
@@ -51,9 +66,13 @@ func (c Cluster) mergeStoredRows(ctx context.Context, plan *Plan, objects bucket
 		comparedEnd = min(comparedEnd, tail.CommittedPosition)
 	}
 	var logHashes []uint64
-	err = c.visitLogs(ctx, objects.ID, tail, func(position uint64, row record.Row) error {
-		if position <= comparedEnd {
-			logHashes = append(logHashes, bucket.HashRow(position, row))
+	records := []recordEnd{{position: shared.Checkpoint, term: shared.CheckpointEntry.Term}}
+	err = c.visitLogs(ctx, objects.ID, tail, func(firstPosition, term uint64, r record.Record) error {
+		if firstPosition <= comparedEnd {
+			for index, row := range r.Rows() {
+				logHashes = append(logHashes, bucket.HashRow(firstPosition+uint64(index), row))
+			}
+			records = append(records, recordEnd{position: shared.Checkpoint + uint64(len(logHashes)), term: term})
 		}
 		return nil
 	})
@@ -61,15 +80,46 @@ func (c Cluster) mergeStoredRows(ctx context.Context, plan *Plan, objects bucket
 	if err != nil && (!isCommitted || !errors.Is(err, errLogTruncated)) {
 		return stored, tail, err
 	}
-	sharedCount, err := objects.CountSharedRows(ctx, stored.Segments, committed.Checkpoint, logHashes)
+	equalPosition, differentPosition, err := objects.CompareRows(ctx, stored.Segments, shared.Checkpoint, logHashes)
+	if err != nil {
+		return stored, tail, err
+	}
+	logEnd := records[len(records)-1].position
+	if differentPosition == 0 && logEnd > stored.Checkpoint {
+		// In the store's history, a record ends at the checkpoint.
+		differentPosition = logEnd
+	}
+	sharedEnd, err := c.AmbiguousRows.chooseSharedEnd(findAmbiguousRange(records, equalPosition, differentPosition))
 	switch {
 	case err != nil:
 		return stored, tail, err
-	case sharedCount < len(logHashes):
-		tail.Checkpoint += uint64(sharedCount)
+	case sharedEnd < logEnd:
+		tail.Checkpoint = sharedEnd
 		return stored, tail, nil
 	case isCommitted || stored.Checkpoint > tail.LastPosition:
 		return stored, plan.UpdateShard(objects.ID.Index, stored), nil
 	}
 	return committed, tail, nil
+}
+
+// findTruncatedPosition returns the position before the first record of the shard's best running replica, or checkpoint if that is lower.
+func (c Cluster) findTruncatedPosition(ctx context.Context, plan *Plan, id shard.ID, checkpoint uint64) (uint64, error) {
+	group, slot := plan.locateShard(id.Index)
+	var best ShardPlan
+	if best.extendFromSurvivors(plan.survivors[group], slot); best.SourceNode == "" {
+		return checkpoint, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	call, err := c.openLog(ctx, id, LogSource{Node: best.SourceNode}, 0)
+	if err != nil {
+		return 0, err
+	}
+	first, err := call.Recv()
+	if errors.Is(err, io.EOF) {
+		return checkpoint, nil
+	} else if err != nil {
+		return 0, fmt.Errorf("read the first record from node %s: %w", best.SourceNode, err)
+	}
+	return min(first.FirstPosition-1, checkpoint), nil
 }

@@ -22,6 +22,16 @@ type Consumer interface {
 	Fail(err error)
 }
 
+// TruncatedError is the ErrTruncated of a subscription.
+type TruncatedError struct {
+	// Position is the last one that the log no longer holds. It is 0 from a log node below feature version 6.
+	Position uint64
+}
+
+func (e *TruncatedError) Error() string { return ErrTruncated.Error() }
+
+func (e *TruncatedError) Unwrap() error { return ErrTruncated }
+
 // Subscription follows one shard's log across leader changes. Its methods never wait for the consumer.
 type Subscription struct {
 	client     *Client

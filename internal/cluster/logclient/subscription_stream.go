@@ -147,7 +147,7 @@ func (s *subscriptionStream) handleEnd(end *logpb.SubscriptionEnd) {
 	}
 	switch leader := client.leaders.getPeer(subscription.group); {
 	case end.Code == logpb.Code_CODE_TRUNCATED && leader == s.peer:
-		subscription.fail(ErrTruncated)
+		subscription.fail(&TruncatedError{Position: end.TruncatedPosition})
 	case end.Code == logpb.Code_CODE_DIVERGED:
 		subscription.fail(fmt.Errorf("%w: the last consumed position is %d", ErrDiverged, subscription.position.Load()))
 	case end.Code == logpb.Code_CODE_DROPPED:

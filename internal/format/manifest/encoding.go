@@ -28,6 +28,7 @@ func (m Manifest) Encode() []byte {
 		PurgeEnd: erasure.PurgeEnd, PurgePosition: erasure.PurgePosition, PurgeStartUnixMs: erasure.PurgeStartUnixMillis, OldestGarbageUnixMs: erasure.OldestGarbageUnixMillis,
 		NewestGarbageUnixMs:   erasure.NewestGarbageUnixMillis,
 		CompleteTombstoneSpan: m.Tombstones.CompleteSpan, PurgedTombstonePosition: m.Tombstones.PurgedPosition,
+		IsLogUnverified: m.IsLogUnverified,
 	}
 	for _, entry := range m.Tombstones.Ages {
 		message.PositionAges = append(message.PositionAges, &manifestpb.PositionAge{Position: entry.Position, AgeNs: int64(entry.Age)})
@@ -63,6 +64,7 @@ func Decode(data []byte) (Manifest, error) {
 		return Manifest{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	m := Manifest{Version: message.Version, Epoch: message.Epoch, Owner: message.Owner, Checkpoint: message.Checkpoint}
+	m.IsLogUnverified = message.IsLogUnverified
 	m.CheckpointEntry = shard.EntryID{Term: message.CheckpointTerm, Index: message.CheckpointIndex}
 	erasure := Erasure{message.PurgeEnd, message.PurgePosition, message.PurgeStartUnixMs, message.OldestGarbageUnixMs, message.NewestGarbageUnixMs}
 	m.Statistics = Statistics{message.OldestDeleteUnixMs, message.LiveSize, message.LiveSizeExpiry, erasure}

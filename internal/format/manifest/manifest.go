@@ -65,6 +65,9 @@ type Manifest struct {
 	Statistics      Statistics
 	// Tombstones is zero below feature version 5.
 	Tombstones Tombstones
+	// IsLogUnverified is set from a rebuild of the metadata until an owner has compared the log with Segments. The log may have
+	// other rows before Checkpoint, so it is not truncated meanwhile. Feature version 6.
+	IsLogUnverified bool
 }
 
 // Statistics schedule compaction. They are stored so that a new owner need not scan the shard. Their times are those of

@@ -106,11 +106,11 @@ func (s *Stream) Close() {
 }
 
 // EndSubscription implements group.Stream.
-func (s *Stream) EndSubscription(id uint64, code logpb.Code) {
+func (s *Stream) EndSubscription(end *logpb.SubscriptionEnd) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.subscriptions, id)
-	s.response.Ends = append(s.response.Ends, &logpb.SubscriptionEnd{SubscriptionId: id, Code: code})
+	delete(s.subscriptions, end.SubscriptionId)
+	s.response.Ends = append(s.response.Ends, end)
 	s.wakeup.Notify()
 }
 

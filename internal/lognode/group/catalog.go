@@ -225,9 +225,9 @@ func (t *Catalog) FreezeCollection(c *Collection) {
 	})
 }
 
-// ObserveManifest lets the log of a shard be truncated through its checkpoint.
+// ObserveManifest lets the log of a shard be truncated through its checkpoint, unless current.IsLogUnverified is set.
 func (t *Catalog) ObserveManifest(id shard.ID, current manifest.Manifest) {
-	if t.checkpoints.advance(id, current.Checkpoint, current.CheckpointEntry.Term) {
+	if t.checkpoints.advance(id, current) {
 		if g := t.GetCollection(id.Collection).GetGroupOfShard(id.Index); g != nil {
 			g.activate()
 		}
@@ -235,7 +235,8 @@ func (t *Catalog) ObserveManifest(id shard.ID, current manifest.Manifest) {
 }
 
 // shardCheckpoint is a flushed position. term is that of its entry or of an earlier checkpoint's, or 0.
-type shardCheckpoint struct{ position, term uint64 }
+// truncationLimit is the highest such position through which the segments are known to have the log's rows.
+type shardCheckpoint struct{ position, term, truncationLimit uint64 }
 
 // checkpointTable holds the highest checkpoint seen for each shard.
 type checkpointTable struct {
@@ -255,16 +256,29 @@ func (t *checkpointTable) getTerm(id shard.ID) uint64 {
 	return t.checkpoints[id].term
 }
 
-// advance reports whether position is new.
-func (t *checkpointTable) advance(id shard.ID, position, term uint64) bool {
+func (t *checkpointTable) getTruncationLimit(id shard.ID) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.checkpoints[id].truncationLimit
+}
+
+// advance reports whether the shard's position or truncation limit has increased.
+func (t *checkpointTable) advance(id shard.ID, current manifest.Manifest) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previous := t.checkpoints[id]
-	isNew := position > previous.position
-	if isNew {
-		t.checkpoints[id] = shardCheckpoint{position, max(term, previous.term)}
+	next := previous
+	if current.Checkpoint > previous.position {
+		next.position, next.term = current.Checkpoint, max(current.CheckpointEntry.Term, previous.term)
 	}
-	return isNew
+	if !current.IsLogUnverified {
+		next.truncationLimit = max(previous.truncationLimit, current.Checkpoint)
+	}
+	if next == previous {
+		return false
+	}
+	t.checkpoints[id] = next
+	return true
 }
 
 func (t *checkpointTable) removeCollection(collectionID uint64) {

@@ -110,7 +110,7 @@ func (m *stateMachine) followCheckpoints() {
 	}
 	var retryEntryChange, backlogChange int64
 	for slot, s := range m.shards {
-		s.checkpoint = max(s.checkpoint, m.host.Catalog.checkpoints.get(s.id))
+		s.checkpoint = max(s.checkpoint, m.host.Catalog.checkpoints.getTruncationLimit(s.id))
 		s.stall.RecordCheckpoint(m.worker.now, s.checkpoint, s.head, time.Duration(m.collection.schema.SealIntervalNs))
 		backlogBytes := estimateBacklog(m.sparseIndex, slot, s.checkpoint)
 		backlogChange += backlogBytes - s.backlogBytes

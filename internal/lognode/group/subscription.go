@@ -33,7 +33,7 @@ type Stream interface {
 	// AddLagging passes the ownership of sub to the stream, which advances it with ReadBacklog.
 	AddLagging(sub *Subscription)
 	// EndSubscription reports to the consumer why a subscription has ended.
-	EndSubscription(subscriptionID uint64, code logpb.Code)
+	EndSubscription(end *logpb.SubscriptionEnd)
 }
 
 // Subscription is one consumer's cursor in one shard. It has one owner at a time. While it is live, the
@@ -65,7 +65,7 @@ type Subscription struct {
 func NewSubscription(catalog *Catalog, start *logpb.SubscriptionStart, stream Stream) *Subscription {
 	g := catalog.GetCollection(start.CollectionId).GetGroupOfShard(start.Shard)
 	if g == nil {
-		stream.EndSubscription(start.SubscriptionId, catalog.explainMissingGroup(start.CollectionId).code)
+		stream.EndSubscription(&logpb.SubscriptionEnd{SubscriptionId: start.SubscriptionId, Code: catalog.explainMissingGroup(start.CollectionId).code})
 		return nil
 	}
 	return &Subscription{
@@ -98,15 +98,18 @@ func (sub *Subscription) Attach() {
 		return
 	}
 	if g.isClosed() {
-		sub.stream.EndSubscription(sub.id, g.closeCode)
+		sub.stream.EndSubscription(&logpb.SubscriptionEnd{SubscriptionId: sub.id, Code: g.closeCode})
 		return
 	}
 	if !sub.verifyConsumedEntry() {
 		return
 	}
-	entryIndex := findIndexEntry(g.state.sparseIndex, g.state.getShardSlot(sub.shard.id.Index), sub.cursor)
+	slot := g.state.getShardSlot(sub.shard.id.Index)
+	entryIndex := findIndexEntry(g.state.sparseIndex, slot, sub.cursor)
 	if entryIndex < 0 {
-		sub.stream.EndSubscription(sub.id, logpb.Code_CODE_TRUNCATED)
+		sub.stream.EndSubscription(&logpb.SubscriptionEnd{
+			SubscriptionId: sub.id, Code: logpb.Code_CODE_TRUNCATED, TruncatedPosition: g.state.sparseIndex[0].shards[slot].position,
+		})
 		return
 	}
 	sub.nextIndex = max(sub.nextIndex, g.state.sparseIndex[entryIndex].index+1)
@@ -144,7 +147,7 @@ func (sub *Subscription) verifyConsumedEntry() bool {
 	if hasDiverged {
 		g.host.config.Logger.Error("the log lacks an entry that a subscriber has consumed; acknowledged writes are lost",
 			"shard", sub.shard.id, "position", sub.cursor, "term", consumed.term, "index", consumed.index)
-		sub.stream.EndSubscription(sub.id, logpb.Code_CODE_DIVERGED)
+		sub.stream.EndSubscription(&logpb.SubscriptionEnd{SubscriptionId: sub.id, Code: logpb.Code_CODE_DIVERGED})
 	}
 	sub.consumedEntry = entryID{}
 	return !hasDiverged

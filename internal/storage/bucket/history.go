@@ -65,24 +65,30 @@ func (s Shard) VisitRowHashes(ctx context.Context, entry manifest.Segment, visit
 	})
 }
 
-// CountSharedRows returns how many of a log's rows after the position start are known to be those that segments were written from.
-// logHashes has the HashRow of each. A row that compaction has dropped counts only if a later row is equal.
-func (s Shard) CountSharedRows(ctx context.Context, segments []manifest.Segment, start uint64, logHashes []uint64) (sharedCount int, _ error) {
-	end, hasDiverged := start+uint64(len(logHashes)), false
-	for _, entry := range slices.DeleteFunc(slices.Clone(segments), func(entry manifest.Segment) bool { return entry.End <= start || entry.Start >= end }) {
+// CompareRows compares segments with a log's rows after the position start, whose HashRow values are logHashes. differentPosition is
+// that of the first stored row that differs, or 0. equalPosition is that of the last stored row before it, or start.
+// The positions between those two have no stored row, because compaction has dropped them.
+func (s Shard) CompareRows(
+	ctx context.Context, segments []manifest.Segment, start uint64, logHashes []uint64,
+) (equalPosition, differentPosition uint64, _ error) {
+	equalPosition, end := start, start+uint64(len(logHashes))
+	for _, entry := range segments {
+		if differentPosition != 0 || max(entry.Start, start) >= min(entry.End, end) {
+			continue
+		}
 		err := s.VisitRowHashes(ctx, entry, func(position, hash uint64) {
-			if hasDiverged || position <= start || position > end {
+			if differentPosition != 0 || position <= start || position > end {
 				return
 			}
 			if hash == logHashes[position-start-1] {
-				sharedCount = int(position - start)
+				equalPosition = position
 			} else {
-				hasDiverged = true
+				differentPosition = position
 			}
 		})
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 	}
-	return sharedCount, nil
+	return equalPosition, differentPosition, nil
 }

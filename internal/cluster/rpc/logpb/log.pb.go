@@ -957,9 +957,11 @@ type SubscriptionEnd struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SubscriptionId uint64                 `protobuf:"varint,1,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
 	// CODE_NOT_LEADER, CODE_DROPPED, CODE_TRUNCATED or CODE_DIVERGED.
-	Code          Code `protobuf:"varint,2,opt,name=code,proto3,enum=veclog.log.Code" json:"code,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Code Code `protobuf:"varint,2,opt,name=code,proto3,enum=veclog.log.Code" json:"code,omitempty"`
+	// With CODE_TRUNCATED, the last position that the log no longer holds. Feature version 6.
+	TruncatedPosition uint64 `protobuf:"varint,3,opt,name=truncated_position,json=truncatedPosition,proto3" json:"truncated_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubscriptionEnd) Reset() {
@@ -1004,6 +1006,13 @@ func (x *SubscriptionEnd) GetCode() Code {
 		return x.Code
 	}
 	return Code_CODE_UNSPECIFIED
+}
+
+func (x *SubscriptionEnd) GetTruncatedPosition() uint64 {
+	if x != nil {
+		return x.TruncatedPosition
+	}
+	return 0
 }
 
 type ReadHeadsRequest struct {
@@ -1554,10 +1563,11 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"entryTerms\x12#\n" +
 	"\rentry_indexes\x18\x15 \x03(\x04R\fentryIndexes\x12$\n" +
 	"\x0ecommit_time_ns\x18\n" +
-	" \x01(\x03R\fcommitTimeNsJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"`\n" +
+	" \x01(\x03R\fcommitTimeNsJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\x8f\x01\n" +
 	"\x0fSubscriptionEnd\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12$\n" +
-	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\"\xa6\x03\n" +
+	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\x12-\n" +
+	"\x12truncated_position\x18\x03 \x01(\x04R\x11truncatedPosition\"\xa6\x03\n" +
 	"\x10ReadHeadsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12%\n" +

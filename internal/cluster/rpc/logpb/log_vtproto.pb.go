@@ -366,6 +366,7 @@ func (m *SubscriptionEnd) CloneVT() *SubscriptionEnd {
 	r := new(SubscriptionEnd)
 	r.SubscriptionId = m.SubscriptionId
 	r.Code = m.Code
+	r.TruncatedPosition = m.TruncatedPosition
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1095,6 +1096,9 @@ func (this *SubscriptionEnd) EqualVT(that *SubscriptionEnd) bool {
 		return false
 	}
 	if this.Code != that.Code {
+		return false
+	}
+	if this.TruncatedPosition != that.TruncatedPosition {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2324,6 +2328,11 @@ func (m *SubscriptionEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TruncatedPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TruncatedPosition))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Code != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Code))
 		i--
@@ -3253,6 +3262,9 @@ func (m *SubscriptionEnd) SizeVT() (n int) {
 	}
 	if m.Code != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Code))
+	}
+	if m.TruncatedPosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TruncatedPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5741,6 +5753,25 @@ func (m *SubscriptionEnd) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Code |= Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TruncatedPosition", wireType)
+			}
+			m.TruncatedPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TruncatedPosition |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9632,6 +9663,25 @@ func (m *SubscriptionEnd) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Code |= Code(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TruncatedPosition", wireType)
+			}
+			m.TruncatedPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TruncatedPosition |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1672,6 +1672,8 @@ type FrozenRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// The term of the record's entry. It is 0 from a node below feature version 6.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1718,6 +1720,13 @@ func (x *FrozenRecord) GetRecord() []byte {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *FrozenRecord) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 var File_internal_cluster_rpc_peerpb_peer_proto protoreflect.FileDescriptor
@@ -1866,10 +1875,11 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x0eafter_position\x18\x03 \x01(\x04R\rafterPosition\x12\x1e\n" +
 	"\n" +
 	"quarantine\x18\x04 \x01(\tR\n" +
-	"quarantine\"M\n" +
+	"quarantine\"a\n" +
 	"\fFrozenRecord\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record2\xa2\a\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term2\xa2\a\n" +
 	"\x04Peer\x12N\n" +
 	"\tReplicate\x12\x1c.veclog.logpeer.MessageBatch\x1a!.veclog.logpeer.ReplicateResponse(\x01\x12H\n" +
 	"\x05Probe\x12\x1c.veclog.logpeer.ProbeRequest\x1a\x1d.veclog.logpeer.ProbeResponse(\x010\x01\x12T\n" +

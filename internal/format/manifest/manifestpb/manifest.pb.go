@@ -46,8 +46,10 @@ type Manifest struct {
 	CompleteTombstoneSpan   uint64         `protobuf:"varint,16,opt,name=complete_tombstone_span,json=completeTombstoneSpan,proto3" json:"complete_tombstone_span,omitempty"`
 	PositionAges            []*PositionAge `protobuf:"bytes,17,rep,name=position_ages,json=positionAges,proto3" json:"position_ages,omitempty"`
 	PurgedTombstonePosition uint64         `protobuf:"varint,18,opt,name=purged_tombstone_position,json=purgedTombstonePosition,proto3" json:"purged_tombstone_position,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Feature version 6.
+	IsLogUnverified bool `protobuf:"varint,19,opt,name=is_log_unverified,json=isLogUnverified,proto3" json:"is_log_unverified,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -204,6 +206,13 @@ func (x *Manifest) GetPurgedTombstonePosition() uint64 {
 		return x.PurgedTombstonePosition
 	}
 	return 0
+}
+
+func (x *Manifest) GetIsLogUnverified() bool {
+	if x != nil {
+		return x.IsLogUnverified
+	}
+	return false
 }
 
 type PositionAge struct {
@@ -363,7 +372,7 @@ var File_internal_format_manifest_manifestpb_manifest_proto protoreflect.FileDes
 
 const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\n" +
-	"2internal/format/manifest/manifestpb/manifest.proto\x12\x0fveclog.manifest\"\x88\x06\n" +
+	"2internal/format/manifest/manifestpb/manifest.proto\x12\x0fveclog.manifest\"\xb4\x06\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -385,7 +394,8 @@ const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x10checkpoint_index\x18\x0f \x01(\x04R\x0fcheckpointIndex\x126\n" +
 	"\x17complete_tombstone_span\x18\x10 \x01(\x04R\x15completeTombstoneSpan\x12A\n" +
 	"\rposition_ages\x18\x11 \x03(\v2\x1c.veclog.manifest.PositionAgeR\fpositionAges\x12:\n" +
-	"\x19purged_tombstone_position\x18\x12 \x01(\x04R\x17purgedTombstonePosition\"@\n" +
+	"\x19purged_tombstone_position\x18\x12 \x01(\x04R\x17purgedTombstonePosition\x12*\n" +
+	"\x11is_log_unverified\x18\x13 \x01(\bR\x0fisLogUnverified\"@\n" +
 	"\vPositionAge\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x15\n" +
 	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\"\xd3\x01\n" +

@@ -42,6 +42,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.CheckpointIndex = m.CheckpointIndex
 	r.CompleteTombstoneSpan = m.CompleteTombstoneSpan
 	r.PurgedTombstonePosition = m.PurgedTombstonePosition
+	r.IsLogUnverified = m.IsLogUnverified
 	if rhs := m.Segments; rhs != nil {
 		tmpContainer := make([]*Segment, len(rhs))
 		for k, v := range rhs {
@@ -197,6 +198,9 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 	if this.PurgedTombstonePosition != that.PurgedTombstonePosition {
 		return false
 	}
+	if this.IsLogUnverified != that.IsLogUnverified {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -298,6 +302,18 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLogUnverified {
+		i--
+		if m.IsLogUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.PurgedTombstonePosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgedTombstonePosition))
@@ -602,6 +618,9 @@ func (m *Manifest) SizeVT() (n int) {
 	}
 	if m.PurgedTombstonePosition != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgedTombstonePosition))
+	}
+	if m.IsLogUnverified {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1071,6 +1090,26 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLogUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLogUnverified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1795,6 +1834,26 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLogUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLogUnverified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
