@@ -72,6 +72,32 @@ func TestOnlyTheFirstFullReadOfAFeedRunsInTheBackground(t *testing.T) {
 }
 
 func TestReplicaBehindAnyPositionOfTheCursorIsNotRead(t *testing.T) {
+	for index, field := range []string{"Positions", "FirstHeads", "SupersedingHeads"} {
+		t.Run(field, func(t *testing.T) {
+			gateway, insertKeys := startFeedGateway(t)
+			insertKeys(2)
+			// The log has position 2. The first replica that is called has only position 1, which the call must not accept.
+			var callCount atomic.Int64
+			var acceptsLaggingReplica atomic.Bool
+			gateway.setFaults(fakeFaults{interceptCall: func(_ context.Context, _ string, request any) error {
+				read, isRead := request.(*querypb.ReadChangesRequest)
+				if !isRead || callCount.Add(1) > 1 {
+					return nil
+				}
+				acceptsLaggingReplica.Store(read.Selection.MinimumPositions[0] <= 1)
+				return status.Error(codes.Unavailable, "the replica is at position 1")
+			}})
+			cursor := changecursor.New(gateway.GetState().CollectionsByName["feed"].Id, 0, 1, 1)
+			[][]uint64{cursor.Positions, cursor.FirstHeads, cursor.SupersedingHeads}[index][0] = 2
+			_, err := gateway.client.Changes(t.Context(), &veclogv1.ChangesRequest{Collection: "feed", Cursor: cursor.Encode()})
+			require.NoError(t, err)
+			require.Greater(t, callCount.Load(), int64(1))
+			require.False(t, acceptsLaggingReplica.Load(), "the call accepts a replica at position 1")
+		})
+	}
+}
+
+func TestCursorWithAnyPositionPastTheLogIsRefused(t *testing.T) {
 	gateway, insertKeys := startFeedGateway(t)
 	insertKeys(1)
 	for field := range 3 {
