@@ -30,6 +30,8 @@ type changesAudit struct {
 	recorder *keyRecorder
 	// loadFailed is closed at the first error of a writer.
 	loadFailed <-chan struct{}
+	// retirements holds the feedFollower.mayBeRetired of each collection that is passed to startFeeds.
+	retirements map[string]*atomic.Bool
 }
 
 // TestVersionsFeedAndMirrorUnderFaults requires that the calls through an alias are linearizable for each key across all switches,
@@ -54,7 +56,7 @@ func TestVersionsFeedAndMirrorUnderFaults(t *testing.T) {
 		api := cluster.NewClient(client.Config{Timeout: []time.Duration{harness.Timeout, 2 * time.Second}[index%2]})
 		writers.Go(func() error { return recorder.runCalls(ctx, api, rand.New(rand.NewPCG(seed, index+1)), &isStopping) })
 	}
-	audit := &changesAudit{t, cluster, rand.New(rand.NewPCG(seed, 0)), recorder, ctx.Done()}
+	audit := &changesAudit{t, cluster, rand.New(rand.NewPCG(seed, 0)), recorder, ctx.Done(), map[string]*atomic.Bool{}}
 	finishFeeds, switchCount := audit.startFeeds(schema.Name), 0
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline) && ctx.Err() == nil; switchCount++ {
 		finishSourceFeeds := finishFeeds
@@ -81,17 +83,19 @@ func TestVersionsFeedAndMirrorUnderFaults(t *testing.T) {
 // startFeeds follows a collection in two parts. finishFeeds requires that it accepts no more writes, and returns its states.
 func (a *changesAudit) startFeeds(name string) (finishFeeds func() map[string]keyState) {
 	var followers errgroup.Group
-	var isStopping atomic.Bool
+	var isStopping, mayBeRetired atomic.Bool
+	a.retirements[name] = &mayBeRetired
 	replicas := []*feedReplica{newFeedReplica(), newFeedReplica()}
 	for part, replica := range replicas {
-		follower := feedFollower{name: name, query: client.ChangesQuery{Part: part, PartCount: 2, Wait: 100 * time.Millisecond}, replica: replica}
+		query := client.ChangesQuery{Part: part, PartCount: 2, Wait: 100 * time.Millisecond}
+		follower := feedFollower{name: name, query: query, replica: replica, mayBeRetired: &mayBeRetired}
 		api, random := a.cluster.NewClient(client.Config{}), rand.New(rand.NewPCG(a.random.Uint64(), 0))
 		followers.Go(func() error { return follower.followFeed(a.t.Context(), api, random, &isStopping) })
 	}
 	return func() map[string]keyState {
 		isStopping.Store(true)
 		require.NoError(a.t, followers.Wait())
-		states, complete := replicas[0].states, feedFollower{name: name, replica: newFeedReplica()}
+		states, complete := replicas[0].states, feedFollower{name: name, replica: newFeedReplica(), mayBeRetired: &mayBeRetired}
 		maps.Copy(states, replicas[1].states)
 		require.NoError(a.t, complete.followFeed(a.t.Context(), a.cluster.Client, a.random, &isStopping))
 		require.Equal(a.t, complete.replica.states, states, "the followers of %s differ from a new consumer", name)
@@ -144,6 +148,7 @@ func (a *changesAudit) switchAlias(source, target string) (finishFeeds func() ma
 	isSwitching.Store(true)
 	require.NoError(a.t, reader.Wait())
 
+	a.retirements[source].Store(true)
 	a.injectFault(func() {
 		startMirror("--switch-alias", "live")
 		awaitedMode := []client.WriteMode{client.Fenced, client.Retired}[a.random.IntN(2)]

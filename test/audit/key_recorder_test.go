@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/client"
 )
@@ -146,9 +147,12 @@ type feedFollower struct {
 	// recorder, unless it is nil, makes the reads strong and receives each change as a read of its key.
 	recorder *keyRecorder
 	replica  *feedReplica
+	// mayBeRetired, unless it is nil, is set before a switch of the collection begins. That switch must end before the follower is stopped.
+	mayBeRetired *atomic.Bool
 }
 
 // followFeed returns once it has caught up with a strong read that began after isStopping was set.
+// The feed of a retired collection must end with an error instead of a page that has caught up, and no other feed may return that error.
 func (f *feedFollower) followFeed(ctx context.Context, api *client.Client, random *rand.Rand, isStopping *atomic.Bool) error {
 	for ; ; time.Sleep(keyCallInterval) {
 		isLast, options, startTime := isStopping.Load(), []client.ReadOption{client.WithoutSessionPositions()}, int64(0)
@@ -160,10 +164,10 @@ func (f *feedFollower) followFeed(ctx context.Context, api *client.Client, rando
 		}
 		f.query.Limit = []int{1, 20, 1000}[random.IntN(3)]
 		page, err := api.Changes(ctx, f.name, f.query, options...)
+		mayBeRetired := f.mayBeRetired != nil && f.mayBeRetired.Load()
 		if failure, _ := errors.AsType[*client.Error](err); failure != nil && failure.Retryable {
 			continue
-		} else if failure != nil && strings.Contains(failure.Message, "is retired") {
-			// The feed of a retired collection ends with this error instead of a page that has caught up.
+		} else if mayBeRetired && failure != nil && failure.Code == codes.FailedPrecondition && strings.Contains(failure.Message, "is retired") {
 			if isLast {
 				return nil
 			}
@@ -180,6 +184,9 @@ func (f *feedFollower) followFeed(ctx context.Context, api *client.Client, rando
 			}
 		}
 		if f.query.Cursor = page.NextCursor; isLast && page.IsCaughtUp {
+			if mayBeRetired {
+				return fmt.Errorf("the feed of the retired collection %s has caught up, expected an error", f.name)
+			}
 			return nil
 		}
 	}
