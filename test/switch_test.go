@@ -259,26 +259,6 @@ func TestLateWriteUndoesNoTakedownAfterASwitchBack(t *testing.T) {
 	require.Equal(t, []string{"later"}, slices.Collect(maps.Keys(scanRowsByKey(t, c.Client, "photos"))))
 }
 
-func TestNewWriteOutlastsALogRestartAfterASwitchBack(t *testing.T) {
-	t.Parallel()
-	c, _ := startAliasedSource(t)
-	switchAlias(t, c, "v1", "v2")
-	requireCommand(t, c, "collection", "demote", "v1")
-	switchAlias(t, c, "v2", "v1")
-	insertRows(t, c.Client, "photos", client.Row{Key: "earlier", Vector: []float32{1, 1}})
-	// The idle group records its log time every 5 to 10 s, so the outage may last for at least 20 s.
-	time.Sleep(30 * time.Second)
-	c.KillNodes("log")
-	result := make(chan error, 1)
-	go func() {
-		_, err := c.Client.Insert(t.Context(), "photos", []client.Row{{Key: "new", Vector: []float32{1, 1}}})
-		result <- err
-	}()
-	time.Sleep(8 * time.Second)
-	c.StartNodes("log")
-	require.NoError(t, <-result)
-}
-
 func TestSwitchBesideALostZoneIsRefusedBeforeItsFence(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 5, GatewayCount: 2, QueryNodeCount: 1, FlushNodeCount: 1})

@@ -117,8 +117,8 @@ func (g *gateway) sendWrites(leader *machine, s *shardModel, writes []*write) {
 	}
 	request := &logpb.AppendRequest{CollectionId: collectionID, Shards: []uint32{s.index}, Records: [][]byte{record.Format{Dimension: space.Dimension}.Build(encoded).Bytes()}}
 	c, unansweredCount := g.connect(leader, func() {}), len(writes)
-	handleResponse := func(response *logpb.AppendResponse) {
-		if unansweredCount -= g.handleResponse(writes, response); unansweredCount == 0 {
+	handleResponse := func(response *logpb.AppendResponse, replacementTime time.Duration) {
+		if unansweredCount -= g.handleResponse(writes, response, replacementTime); unansweredCount == 0 {
 			c.close()
 		}
 	}
@@ -134,15 +134,19 @@ func (g *gateway) sendWrites(leader *machine, s *shardModel, writes []*write) {
 		n.addCall(c, func() {
 			if takeWakeup(wakeup) {
 				if response := stream.TakeResponse(); response != nil {
-					c.sendResponse(func() { handleResponse(response) })
+					var replacementTime time.Duration
+					if slices.ContainsFunc(response.Failures, func(failure *logpb.AppendFailure) bool { return failure.Code == logpb.Code_CODE_EXPIRED }) {
+						replacementTime = n.getReplacementTime(s)
+					}
+					c.sendResponse(func() { handleResponse(response, replacementTime) })
 				}
 			}
 		})
 	})
 }
 
-// handleResponse returns the number of writes that response answers.
-func (g *gateway) handleResponse(writes []*write, response *logpb.AppendResponse) (answeredCount int) {
+// handleResponse returns the number of writes that response answers. replacementTime is that of the node at the response.
+func (g *gateway) handleResponse(writes []*write, response *logpb.AppendResponse, replacementTime time.Duration) (answeredCount int) {
 	for index, writeID := range response.WriteIds {
 		w := writes[writeID]
 		harness.CheckCondition(w.skippedKey == nil, "the answer to write %d to shard %d omits its skipped row", w.id, w.shard.index)
@@ -153,7 +157,7 @@ func (g *gateway) handleResponse(writes []*write, response *logpb.AppendResponse
 	}
 	for _, failure := range response.Failures {
 		for _, writeID := range failure.WriteIds {
-			g.handleFailure(writes[writeID], failure.Code)
+			g.handleFailure(writes[writeID], failure.Code, replacementTime)
 		}
 		answeredCount += len(failure.WriteIds)
 	}
@@ -181,7 +185,7 @@ func (g *gateway) handleAcknowledgement(w *write, position uint64) {
 	g.finishWrite(w)
 }
 
-func (g *gateway) handleFailure(w *write, code logpb.Code) {
+func (g *gateway) handleFailure(w *write, code logpb.Code, replacementTime time.Duration) {
 	g.TraceEvent("gateway: write %d of shard %d fails with %s", w.id, w.shard.index, code)
 	switch code {
 	case logpb.Code_CODE_UNKNOWN_OUTCOME:
@@ -199,7 +203,8 @@ func (g *gateway) handleFailure(w *write, code logpb.Code) {
 		g.finishWrite(w)
 	default:
 		isLate, isOld := w.isFinished && w.Sequence != 0, g.Now-w.startTime >= limits.MaxRetryAge
-		harness.CheckCondition(code == logpb.Code_CODE_EXPIRED && (isLate || isOld || g.mayPrecedeReplacement(w)), "write %d to shard %d fails with %s", w.id, w.shard.index, code)
+		mayExpire := isLate || isOld || w.precedesReplacement(replacementTime)
+		harness.CheckCondition(code == logpb.Code_CODE_EXPIRED && mayExpire, "write %d to shard %d fails with %s", w.id, w.shard.index, code)
 		g.RecordBranchIf(isLate, branchExpiredAttempt)
 		g.RecordBranchIf(isOld, branchOldAttempt)
 		g.finishWrite(w)

@@ -159,6 +159,9 @@ func (n *logNode) receiveMessages(senderName string, counter *peerpb.SyncCounter
 		n.RecordBranchIf(message.Raft.GetType() == raftpb.MsgSnap, branchSnapshot)
 		n.RecordBranchIf(message.Raft.GetType() == raftpb.MsgTimeoutNow, branchTransfer)
 		n.RecordBranchIf(message.Raft.GetType() == raftpb.MsgHeartbeatResp && len(message.Raft.Context) > 0, branchResignation)
+		if n.fences != nil {
+			n.fences.observeEntries(message.GroupID.Index, message.Raft)
+		}
 		if task, isKnown := n.host.RouteMessage(sender, message); isKnown {
 			task.GetWorker().Post(task.Run)
 		}

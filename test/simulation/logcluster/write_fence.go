@@ -4,8 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
@@ -14,6 +17,25 @@ type fenceModel struct {
 	// issued[i] has epoch i, and the first element is the state of a new log.
 	issued       []record.Fence
 	acknowledged []acknowledgedFence
+	// entries holds every entry that a follower has received, by its slot and term.
+	entries map[entrySlot]map[uint64]observedEntry
+}
+
+func newFenceModel() *fenceModel {
+	return &fenceModel{issued: []record.Fence{{}}, entries: map[entrySlot]map[uint64]observedEntry{}}
+}
+
+type entrySlot struct {
+	groupIndex uint32
+	index      uint64
+}
+
+type observedEntry struct {
+	// previousTerm is the term of the preceding entry.
+	previousTerm uint64
+	// logTime is 0 unless the entry is a data entry.
+	logTime time.Duration
+	fences  []record.Fence
 }
 
 type acknowledgedFence struct {
@@ -26,7 +48,7 @@ type acknowledgedFence struct {
 
 // RunWithFences is Run for a collection whose write fence changes about every second.
 func RunWithFences(seed uint64, trace func(line string)) (Result, error) {
-	return runSchedule(seed, trace, func(c *cluster) { c.fences = &fenceModel{issued: []record.Fence{{}}} })
+	return runSchedule(seed, trace, func(c *cluster) { c.fences = newFenceModel() })
 }
 
 func (c *cluster) startFences() {
@@ -59,12 +81,80 @@ func (c *cluster) checkFences(w *write) {
 	}
 }
 
-// mayPrecedeReplacement reports whether the log may refuse w as older than a mirror that has replaced the rows. Log time stands
-// still during an outage, so that can apply to any retried write of a client once a mirror's fence has followed another fence.
-func (c *cluster) mayPrecedeReplacement(w *write) bool {
-	if c.fences == nil || w.Producer.IsMirror() || w.Kind != record.RowWrite || c.Now == w.startTime {
-		return false
+// observeEntries records the entries of a Raft message that a log node has received.
+func (f *fenceModel) observeEntries(groupIndex uint32, message *raftpb.Message) {
+	if message.GetType() != raftpb.MsgApp {
+		return
 	}
-	firstClosing := slices.IndexFunc(c.fences.issued, func(fence record.Fence) bool { return fence.Epoch != 0 && !fence.Writer.IsMirror() })
-	return firstClosing > 0 && slices.ContainsFunc(c.fences.issued[firstClosing:], func(fence record.Fence) bool { return fence.Writer.IsMirror() })
+	previousTerm := message.GetLogTerm()
+	for _, entry := range message.Entries {
+		observed := observedEntry{previousTerm: previousTerm}
+		if logentry.HoldsRecords(entry) {
+			logTime, records, err := logentry.Decode(entry.Data, nil)
+			harness.CheckNoError(err)
+			observed.logTime, observed.fences = logTime, listFences(records)
+		}
+		slot := entrySlot{groupIndex, entry.GetIndex()}
+		if f.entries[slot] == nil {
+			f.entries[slot] = map[uint64]observedEntry{}
+		}
+		f.entries[slot][entry.GetTerm()], previousTerm = observed, entry.GetTerm()
+	}
+}
+
+func listFences(records []logentry.Record) (fences []record.Fence) {
+	for _, r := range records {
+		for index := range r.WriteCount() {
+			if header, _ := r.GetWrite(index); header.Kind == record.WriteFence {
+				fences = append(fences, header.GetFence())
+			}
+		}
+	}
+	return fences
+}
+
+// getReplacementAge returns the log time that has passed since a mirror last began to replace the rows, in the log that
+// ends with the entry of term at slot.
+func (f *fenceModel) getReplacementAge(slot entrySlot, term uint64) (age time.Duration, isReplaced bool) {
+	var entries []observedEntry
+	for entry, exists := f.entries[slot][term]; exists; entry, exists = f.entries[slot][entry.previousTerm] {
+		entries = append(entries, entry)
+		slot.index--
+	}
+	var current record.Fence
+	var logTime, replacementTime time.Duration
+	for _, entry := range slices.Backward(entries) {
+		logTime = max(logTime, entry.logTime)
+		for _, fence := range entry.fences {
+			if fence.Epoch <= current.Epoch {
+				continue
+			}
+			if current.Epoch != 0 && !current.Writer.IsMirror() && fence.Writer.IsMirror() {
+				replacementTime, isReplaced = entry.logTime, true
+			}
+			current = fence
+		}
+	}
+	return logTime - replacementTime, isReplaced
+}
+
+// getReplacementTime returns the latest simulated time at which the last replacement of the rows of s can have begun, by the log
+// time of the entries that n has applied. It is 0 without a replacement, and advances while the log time stands still in an outage.
+func (n *logNode) getReplacementTime(s *shardModel) (replacementTime time.Duration) {
+	if n.fences == nil {
+		return 0
+	}
+	groupIndex := shard.GetLogGroup(s.index, n.schema.LogGroupCount)
+	slot := entrySlot{groupIndex, n.machine.describeReplica(groupIndex).GetAppliedIndex()}
+	for term := range n.fences.entries[slot] {
+		if age, isReplaced := n.fences.getReplacementAge(slot, term); isReplaced {
+			replacementTime = max(replacementTime, n.Now-age)
+		}
+	}
+	return replacementTime
+}
+
+// precedesReplacement reports whether w is the write of a client, and was first sent before replacementTime.
+func (w *write) precedesReplacement(replacementTime time.Duration) bool {
+	return !w.Producer.IsMirror() && w.Kind == record.RowWrite && w.startTime < replacementTime
 }
