@@ -96,11 +96,22 @@ func TestMirrorThatStartsDuringASwitchWaitsForItsFailure(t *testing.T) {
 	c := harness.StartCluster(t, smallClusterConfig)
 	createMirrorSource(t, c.Client, "source")
 	proxy := startCallGate(t, c)
-	proxy.holdNextCall(isSwitchCommit)
+	// The follower starts while the response to the switch's claim is held, so that it does not race with the fence timeout.
+	proxy.holdsResponse.Store(true)
+	proxy.holdNextCall(func(request any) bool {
+		change, isChange := request.(*veclogv1.SetWriteStateRequest)
+		return isChange && change.IsSwitching
+	})
 	switching := startMirrorAt(t, proxy.address, "source", "target", "--switch-alias", "photos", "--fence-timeout", "10s")
-	harness.WaitUntil(t, "the switch reaches its commit or its timeout", func() bool { return len(proxy.held) > 0 || switching.hasExited() })
+	harness.WaitUntil(t, "the switch claims the target", func() bool { return len(proxy.held) > 0 })
+	releaseClaim, claimedEpoch := <-proxy.held, describeCollection(t, c.Client, "target").WriteState.Epoch
 	follower := startMirror(t, c, "source", "target")
-	require.Error(t, switching.waitForExit())
+	follower.waitForOutput("waiting for the end of a switch")
+	require.Equal(t, claimedEpoch, describeCollection(t, c.Client, "target").WriteState.Epoch)
+
+	proxy.holdNextCall(isSwitchCommit)
+	require.NoError(t, releaseClaim())
+	require.ErrorContains(t, switching.waitForExit(), "--fence-timeout 10s")
 	require.Equal(t, client.Writable, describeCollection(t, c.Client, "source").WriteState.Mode)
 	insertRows(t, c.Client, "source", client.Row{Key: "a", Vector: []float32{1, 1}})
 	follower.waitUntilCaughtUp()
