@@ -41,6 +41,11 @@ func buildSwitchRequest(source, target client.Collection, alias string) *veclogv
 // requireWritesRefused requires that each kind of write fails with code. The collection must have the key "a".
 func requireWritesRefused(t *testing.T, c *client.Client, name string, code codes.Code, options ...client.WriteOption) {
 	t.Helper()
+	requireWritesRefusedWithAny(t, c, name, []codes.Code{code}, options...)
+}
+
+func requireWritesRefusedWithAny(t *testing.T, c *client.Client, name string, expectedCodes []codes.Code, options ...client.WriteOption) {
+	t.Helper()
 	ctx, options := harness.NewContext(t), append(options, client.WithoutRetries())
 	_, insertErr := c.Insert(ctx, name, []client.Row{{Key: "refused", Vector: []float32{1, 1}}}, options...)
 	_, updateErr := c.Update(ctx, name, []client.RowUpdate{{Key: "absent", Set: map[string]any{"b": 1}}}, options...)
@@ -49,11 +54,31 @@ func requireWritesRefused(t *testing.T, c *client.Client, name string, code code
 	// The successor or the source may have a match that this collection lacks.
 	_, unmatchedErr := c.DeleteByFilter(ctx, name, `key == "absent"`, options...)
 	for _, err := range []error{insertErr, updateErr, deleteErr, filterErr, unmatchedErr} {
-		require.Equal(t, code, status.Code(err), "%v", err)
+		require.Contains(t, expectedCodes, status.Code(err), "%v", err)
 	}
 	var failure *client.Error
 	require.ErrorAs(t, insertErr, &failure)
 	require.Equal(t, []int{0}, failure.RefusedRows)
+}
+
+// prepareResend points the alias "photos" to source, and returns a function that sends one insert with a fixed request ID through it.
+func prepareResend(t *testing.T, c *harness.Cluster, source client.Collection) (resend func() client.WriteResult) {
+	setAlias(t, c.Client, "photos", source.Name)
+	insertRows(t, c.Client, "photos", client.Row{Key: "a", Vector: []float32{1, 1}, Version: 2})
+	return func() client.WriteResult {
+		rows := append(buildNumberedRows("key-", 20), client.Row{Key: "a", Vector: []float32{2, 2}, Version: 1})
+		result, err := c.Client.Insert(harness.NewContext(t), "photos", rows, client.WithExpectedID(source.ID), client.WithRequestID("committed"))
+		require.NoError(t, err)
+		require.Equal(t, []string{"a"}, result.SkippedKeys)
+		return result
+	}
+}
+
+func requireStatusProblem(t *testing.T, c *client.Client, expected string) {
+	t.Helper()
+	report, err := c.GetStatus(harness.NewContext(t))
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(report.Problems, "\n"), expected)
 }
 
 func TestRetryKeepsItsOutcomeInEveryStepOfASwitch(t *testing.T) {
@@ -61,26 +86,12 @@ func TestRetryKeepsItsOutcomeInEveryStepOfASwitch(t *testing.T) {
 	c, ctx := harness.StartCluster(t, smallClusterConfig), harness.NewContext(t)
 	source := createMirrorSource(t, c.Client, "v1")
 	createMirrorSource(t, c.Client, "v2")
-	setAlias(t, c.Client, "photos", "v1")
-	insertRows(t, c.Client, "photos", client.Row{Key: "a", Vector: []float32{1, 1}, Version: 2})
-	pinned := client.WithExpectedID(source.ID)
-	resend := func() client.WriteResult {
-		rows := append(buildNumberedRows("key-", 20), client.Row{Key: "a", Vector: []float32{2, 2}, Version: 1})
-		result, err := c.Client.Insert(ctx, "photos", rows, pinned, client.WithRequestID("committed"))
-		require.NoError(t, err)
-		require.Equal(t, []string{"a"}, result.SkippedKeys)
-		return result
-	}
+	pinned, resend := client.WithExpectedID(source.ID), prepareResend(t, c, source)
 	first := resend()
 
 	successor := setWriteMode(t, c.Client, "v2", client.Standby, source)
 	source = setWriteMode(t, c.Client, "v1", client.Fenced, successor)
-	requireProblem := func(expected string) {
-		report, err := c.Client.GetStatus(ctx)
-		require.NoError(t, err)
-		require.Contains(t, strings.Join(report.Problems, "\n"), expected)
-	}
-	requireProblem("collection v1 is fenced for a switch to v2")
+	requireStatusProblem(t, c.Client, "collection v1 is fenced for a switch to v2")
 	c.RestartNodes("log")
 	require.Equal(t, first.ShardPositions, resend().ShardPositions)
 	requireWritesRefused(t, c.Client, "photos", codes.Unavailable)
@@ -100,33 +111,104 @@ func TestRetryKeepsItsOutcomeInEveryStepOfASwitch(t *testing.T) {
 	insertRows(t, c.Client, "v1", client.Row{Key: "b", Vector: []float32{1, 1}})
 }
 
+// A source is retired before the promotion if its successor is in another cluster, or below feature version 6.
+func TestRetryKeepsItsOutcomeBetweenTheRetirementAndThePromotion(t *testing.T) {
+	t.Parallel()
+	for name, isSuccessorLocal := range map[string]bool{"between clusters": false, "feature version 5": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := harness.StartCluster(t, smallClusterConfig)
+			// The source's cluster knows only the name and the ID of a successor in another cluster.
+			successor, expectedAliasCode := client.Collection{Name: "v2", ID: "0123456789abcdef"}, codes.FailedPrecondition
+			if isSuccessorLocal {
+				holdEmptyClusterAtVersion(t, c, feature.Version5)
+				successor, expectedAliasCode = createMirrorSource(t, c.Client, "v2"), codes.Unavailable
+			}
+			source := createMirrorSource(t, c.Client, "v1")
+			resend := prepareResend(t, c, source)
+			first := resend()
+			if isSuccessorLocal {
+				setWriteMode(t, c.Client, "v2", client.Standby, source)
+			}
+			source = setWriteMode(t, c.Client, "v1", client.Fenced, successor)
+			_, err := c.Client.SetWriteState(harness.NewContext(t), &veclogv1.SetWriteStateRequest{
+				Collection: "v1", ExpectedEpoch: &source.WriteState.Epoch, Mode: string(client.Retired),
+				Peer: successor.Name, PeerId: successor.ID, IsSwitching: !isSuccessorLocal,
+			})
+			require.NoError(t, err)
+
+			requireStatusProblem(t, c.Client, "its successor v2 is not known to be promoted")
+			require.Equal(t, first.ShardPositions, resend().ShardPositions)
+			requireWritesRefused(t, c.Client, "photos", expectedAliasCode)
+			requireWritesRefused(t, c.Client, "v1", codes.FailedPrecondition)
+			require.Len(t, scanRowsByKey(t, c.Client, "v1"), 21)
+		})
+	}
+}
+
 func TestDeleteByFilterContinuesOnTheSuccessor(t *testing.T) {
 	t.Parallel()
-	c, ctx := harness.StartCluster(t, smallClusterConfig), harness.NewContext(t)
-	createMirrorSource(t, c.Client, "v1")
-	successor := createMirrorSource(t, c.Client, "v2")
-	for _, name := range []string{"v1", "v2"} {
-		insertRows(t, c.Client, name, buildNumberedRows("key-", 2)...)
+	for name, version := range map[string]feature.Version{"feature version 5": feature.Version5, "feature version 6": feature.Version6} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, ctx := harness.StartCluster(t, smallClusterConfig), harness.NewContext(t)
+			if version == feature.Version5 {
+				holdEmptyClusterAtVersion(t, c, version)
+			}
+			source, successor := createMirrorSource(t, c.Client, "v1"), createMirrorSource(t, c.Client, "v2")
+			for _, name := range []string{"v1", "v2"} {
+				insertRows(t, c.Client, name, buildNumberedRows("key-", 2)...)
+			}
+			setAlias(t, c.Client, "photos", "v1")
+			// Below version 6 the first attempt finds a retired source. From then on the source is retired between two attempts.
+			if version == feature.Version5 {
+				setWriteMode(t, c.Client, "v1", client.Fenced, successor)
+				setWriteMode(t, c.Client, "v1", client.Retired, successor)
+			} else {
+				successor = setWriteMode(t, c.Client, "v2", client.Standby, source)
+				source = setWriteMode(t, c.Client, "v1", client.Fenced, successor)
+			}
+			switchAlias := sync.OnceFunc(func() {
+				if version == feature.Version5 {
+					setAlias(t, c.Client, "photos", "v2")
+					return
+				}
+				_, err := c.Client.CompleteSwitch(ctx, buildSwitchRequest(source, successor, "photos"))
+				require.NoError(t, err)
+			})
+			result, err := c.Client.DeleteByFilter(ctx, "photos", `key == "key-0"`, client.WithFailureObserver(func(*client.Error) { switchAlias() }))
+			require.NoError(t, err)
+			require.Equal(t, uint64(1), result.DeletedCount)
+			require.Equal(t, client.Retired, describeCollection(t, c.Client, "v1").WriteState.Mode)
+			require.Len(t, scanRowsByKey(t, c.Client, "v1"), 2)
+			require.Len(t, scanRowsByKey(t, c.Client, "v2"), 1)
+		})
 	}
-	setAlias(t, c.Client, "photos", "v1")
-	setWriteMode(t, c.Client, "v1", client.Fenced, successor)
-	switchAlias := sync.OnceFunc(func() { setAlias(t, c.Client, "photos", "v2") })
-	result, err := c.Client.DeleteByFilter(ctx, "photos", `key == "key-0"`, client.WithFailureObserver(func(*client.Error) { switchAlias() }))
-	require.NoError(t, err)
-	require.Equal(t, uint64(1), result.DeletedCount)
-	require.Len(t, scanRowsByKey(t, c.Client, "v2"), 1)
 }
 
 func TestNewStandbyAcceptsNoWriteBeforeItsFence(t *testing.T) {
 	t.Parallel()
-	c := harness.StartCluster(t, smallClusterConfig)
-	// From feature version 6 on, the cluster commits the fence by itself.
-	holdEmptyClusterAtVersion(t, c, feature.Version5)
-	schema := createMirrorSource(t, c.Client, "source")
-	schema.Name = "standby"
-	_, err := c.Client.CreateStandby(t.Context(), schema)
-	require.NoError(t, err)
-	requireWritesRefused(t, c.Client, "standby", codes.Unavailable)
+	createStandby := func(t *testing.T, c *client.Client) {
+		schema := createMirrorSource(t, c, "source")
+		schema.Name = "standby"
+		_, err := c.CreateStandby(t.Context(), schema)
+		require.NoError(t, err)
+	}
+	t.Run("feature version 5", func(t *testing.T) {
+		t.Parallel()
+		c := harness.StartCluster(t, smallClusterConfig)
+		holdEmptyClusterAtVersion(t, c, feature.Version5)
+		createStandby(t, c.Client)
+		requireWritesRefused(t, c.Client, "standby", codes.Unavailable)
+	})
+	t.Run("feature version 6", func(t *testing.T) {
+		t.Parallel()
+		c := harness.StartCluster(t, smallClusterConfig)
+		createStandby(t, c.Client)
+		// The cluster commits the fence by itself, which changes the refusal at any time.
+		requireWritesRefusedWithAny(t, c.Client, "standby", []codes.Code{codes.Unavailable, codes.FailedPrecondition})
+		require.Empty(t, scanRowsByKey(t, c.Client, "standby"))
+	})
 }
 
 func TestWriteStateIsRefusedUntilTheUpgradeCompletes(t *testing.T) {
