@@ -95,21 +95,38 @@ func TestImportOutlastsAnOverloadAfterADisconnection(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(`{"key": "a", "vector": [1]}`), 0o600))
 	refusal, err := status.New(codes.ResourceExhausted, "the backlog is full").WithDetails(&veclogv1.ErrorDetail{Retryable: true, RefusedRows: []uint32{0}})
 	require.NoError(t, err)
-	// The proxy loses the first insert, and refuses the other attempts of its producer.
+	// The proxy holds the first insert, and refuses the other attempts of its producer.
 	var mutex sync.Mutex
 	var firstProducerID string
+	var isContinued bool
 	forwarder := startAttemptHolder(t, cluster)
-	server := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		if insert, isInsert := request.(*veclogv1.InsertRequest); isInsert {
-			mutex.Lock()
-			defer mutex.Unlock()
+	interceptRequest := func(request any) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch request := request.(type) {
+		case *veclogv1.InsertRequest:
 			switch firstProducerID {
 			case "":
-				firstProducerID = string(insert.Producer.Id)
-				return nil, status.Error(codes.Unavailable, "the connection is closed")
-			case string(insert.Producer.Id):
-				return nil, refusal.Err()
+				firstProducerID = string(request.Producer.Id)
+				forwarder.holdCount.Store(1)
+			case string(request.Producer.Id):
+				return refusal.Err()
 			}
+		case *veclogv1.RecordImportRequest:
+			if firstProducerID != "" && request.Record != nil && string(request.Record.ProducerId) != firstProducerID {
+				isContinued = true
+			}
+		case *veclogv1.CloseProducerRequest:
+			// The first client would otherwise close its own producer, which hides whether the continuation does.
+			if !isContinued {
+				return status.Error(codes.Unavailable, "the connection is closed")
+			}
+		}
+		return nil
+	}
+	server := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		if err := interceptRequest(request); err != nil {
+			return nil, err
 		}
 		return forwarder.forwardCall(ctx, request, info, handler)
 	}))
@@ -123,4 +140,9 @@ func TestImportOutlastsAnOverloadAfterADisconnection(t *testing.T) {
 	command.Args = append(command.Args, "--timeout", "8s")
 	require.NoError(t, command.Run())
 	require.Equal(t, []string{"a"}, listStoredKeys(t, cluster, "photos", "a"))
+
+	// The continuation has closed the first producer, so its held insert cannot replace a later row.
+	insertRows(t, cluster.Client, "photos", client.Row{Key: "a", Vector: []float32{2}})
+	releaseAttempt(t, forwarder.takeAttempt(t))
+	require.Equal(t, []float32{2}, scanRowsByKey(t, cluster.Client, "photos")["a"].Vector)
 }
