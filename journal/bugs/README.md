@@ -426,6 +426,7 @@ The [journal](../README.md) has the design decisions.
 | [import-unrecorded-repeat](import-unrecorded-repeat.md) | A repeat without writes left its input unrecorded | Fixed |
 | [import-upgrade-refused-repeats](import-upgrade-refused-repeats.md) | An unchanged import of 7578b9bf was refused or slow after the upgrade | Fixed |
 | [import-refused-usual-inputs](import-refused-usual-inputs.md) | Plain imports were refused after a new retention or a large import | Fixed |
+| [import-refused-rewrites](import-refused-rewrites.md) | Imports with `--skip-rows` were refused, or could not be continued | Fixed |
 | [import-history-size-limit](import-history-size-limit.md) | A full import history forgets inputs | Open |
 | [import-rollback-during-run](import-rollback-during-run.md) | A repeat can skip rows that a rollback has lost | Open |
 | [abandoned-call-not-fenced](abandoned-call-not-fenced.md) | An abandoned call undid the same client's later write | Fixed |

@@ -4,8 +4,8 @@
 
 **Symptom and cause.**
 
-1. A key occurred twice in a batch. 7578b9bf recorded only the final row, so the other looked like a new row before a written one.
-2. The checkpoint had `written_keys`, as after one declined version or an interruption. All those rows counted as declined under another condition.
+1. A key occurred twice in a batch. 7578b9bf recorded only the final row, so the other looked like a new row before a written one. With versions it was written, even over an expired tombstone.
+2. The checkpoint had `written_keys`, as after one declined version or an interruption. All those rows counted as declined under another condition, even those that a later repeat had listed there.
 3. Two inputs with a common key were passed together. Their checkpoints were ordered by their hashed names.
 4. Each hard link of a shell pattern's checkpoint was read as its own run. A repeat of 500 files with 200,000 rows took 19 s instead of 0.6 s.
 

@@ -24,6 +24,8 @@ type fakeHistory struct {
 	runs []*veclogv1.ImportRun
 	// isUnsupported makes it that of a cluster below feature version 6.
 	isUnsupported bool
+	// hasConcurrentRun simulates a run of the same input that starts between each read and update.
+	hasConcurrentRun bool
 }
 
 func (h *fakeHistory) GetImportHistory(context.Context, *veclogv1.GetImportHistoryRequest) (*veclogv1.ImportHistory, error) {
@@ -35,6 +37,11 @@ func (h *fakeHistory) GetImportHistory(context.Context, *veclogv1.GetImportHisto
 
 func (h *fakeHistory) UpdateImportHistory(_ context.Context, request *veclogv1.UpdateImportHistoryRequest) error {
 	added := request.GetAddedRun().CloneVT()
+	nextSequence := uint64(len(h.runs) + 1)
+	if h.hasConcurrentRun && added.Sequence <= nextSequence {
+		return &client.Error{Code: codes.AlreadyExists}
+	}
+	added.Sequence = nextSequence
 	for _, run := range h.runs {
 		run.Fingerprints = slices.DeleteFunc(run.Fingerprints, func(fingerprint uint64) bool { return slices.Contains(added.Fingerprints, fingerprint) })
 	}
@@ -171,11 +178,32 @@ func TestInterruptedRewriteContinuesAsARewrite(t *testing.T) {
 	r.writePart(0, formatLine("a", 1), "invalid")
 	r.options.SkipRowCount = new(int64)
 	require.ErrorContains(t, r.runImport(), "repeat the command without --skip-rows")
-	r.writePart(0, formatLine("a", 1), formatLine("c", 3), formatLine("b", 2))
+	r.writePart(0, formatLine("a", 1), formatLine("b", 2))
 	r.options.SkipRowCount = nil
 	require.NoError(t, r.runImport())
-	require.Equal(t, ImportResult{WrittenRowCount: 2, SkippedRowCount: 1}, r.result)
-	require.Equal(t, map[string]float32{"a": 1, "b": 2, "c": 3}, r.components)
+	require.Equal(t, ImportResult{WrittenRowCount: 1, SkippedRowCount: 1}, r.result)
+	require.Equal(t, map[string]float32{"a": 1, "b": 2}, r.components)
+}
+
+func TestRewriteOfOneFileDoesNotReplaceTheRunOfAnother(t *testing.T) {
+	r := newRepeatedImport(t)
+	a := r.writePart(0, formatLine("a", 1))
+	require.NoError(t, r.runImport(a, r.writePart(1, formatLine("b", 1))))
+	r.deleteRows("b")
+	r.options.SkipRowCount = new(int64)
+	require.NoError(t, r.runImport(a))
+	r.options.SkipRowCount = nil
+	require.ErrorContains(t, r.runImport(a, r.writePart(2, formatLine("b", 1))), ambiguityError)
+}
+
+func TestOnlyAnImportWithoutSkipRowsConflictsWithARunThatStartedMeanwhile(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLine("a", 1))
+	r.hasConcurrentRun = true
+	require.ErrorContains(t, r.runImport(), "add the import to the import history")
+	r.options.SkipRowCount = new(int64)
+	require.NoError(t, r.runImport())
+	require.Equal(t, 1, r.writeCount)
 }
 
 func TestCheckpointFollowsTheFilesOfAShellPattern(t *testing.T) {

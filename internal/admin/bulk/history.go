@@ -100,10 +100,13 @@ func (i *importer) startCheckpoint(ctx context.Context) (err error) {
 	fingerprints := slices.Concat(i.fingerprints.Paths, i.fingerprints.Contents)
 	i.header.FingerprintsHash = xxhash.Sum64(cast.Slice[byte](fingerprints))
 	run := &veclogv1.ImportRun{Id: 1 + rand.Uint64N(math.MaxUint64), Sequence: 1, Fingerprints: fingerprints[:min(len(fingerprints), limits.MaxImportFingerprintCount)]}
-	if runs := history.GetRuns(); len(runs) > 0 {
+	skipsRows := i.options.SkipRowCount != nil
+	if runs := history.GetRuns(); skipsRows {
+		// The run replaces all earlier ones, so none conflicts with it. The cluster assigns the stored sequence.
+		run.Sequence = math.MaxUint64
+	} else if len(runs) > 0 {
 		run.Sequence = runs[len(runs)-1].Sequence + 1
 	}
-	skipsRows := i.options.SkipRowCount != nil
 	if err = i.options.CheckpointErr; err == nil {
 		i.checkpoint, err = createCheckpoint(i.options.CheckpointDirectory, run.Id)
 	}
@@ -161,7 +164,7 @@ func (i *importer) continueEarlierRuns(ctx context.Context, history *veclogv1.Im
 		return fmt.Errorf("the collection has received this input before, but the checkpoint of that import is unavailable: %w; writing its rows "+
 			"again would undo later deletes and updates, so repeat the command with that import's cache directory, or %s", err, skipRowsRemedy)
 	}
-	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	names = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool { return runs[name] == nil })
 	for _, name := range names {
 		run := runs[name]
 		if len(names) > 1 || !run.isProven || run.FingerprintsHash != i.header.FingerprintsHash || run.IsInHistory != i.header.IsInHistory {
@@ -272,7 +275,15 @@ func (i *importer) readEarlierRuns(pathNames, contentNames []string) (map[string
 		}
 		return nil
 	}
-	if err := cmp.Or(addRuns(pathNames, true), addRuns(slices.Concat(contentNames, i.localNames), false)); err != nil {
+	if err := cmp.Or(addRuns(pathNames, true), addRuns(i.localNames, false)); err != nil {
+		return nil, err
+	}
+	// If those do not lead to a run with exactly the import's paths and contents, --skip-rows has replaced it for each path.
+	isReplaced := func(name string) bool {
+		run := earlierRun{path: filepath.Join(i.options.CheckpointDirectory, name)}
+		return run.readHeader() == nil && run.FingerprintsHash == i.header.FingerprintsHash
+	}
+	if err := addRuns(slices.DeleteFunc(slices.Clone(contentNames), isReplaced), false); err != nil {
 		return nil, err
 	}
 	// The cluster cannot confirm a run from before it kept a history.
