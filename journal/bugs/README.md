@@ -481,3 +481,20 @@ The [journal](../README.md) has the design decisions.
 | [first-filter-refuses-searches](first-filter-refuses-searches.md) | A first filter, or one on absent attributes, refused other searches | Fixed |
 | [switch-without-terms](switch-without-terms.md) | A switch moved all filters to a target without terms | Fixed |
 | [codes-dropped-without-successor](codes-dropped-without-successor.md) | Working codes were dropped without a successor | Fixed |
+| [facet-refused-during-build](facet-refused-during-build.md) | A facet gets a final 400 while its terms are being built | Open |
+| [facet-limit-shrinks-with-nodes](facet-limit-shrinks-with-nodes.md) | The limit on a facet's values shrinks with the node count | Open |
+| [hybrid-refused-below-response-limit](hybrid-refused-below-response-limit.md) | A hybrid search is refused below the response limit | Open |
+| [ordered-scan-ignores-range](ordered-scan-ignores-range.md) | An ordered page reads far more than its rows if a range filters its attribute | Open |
+| [text-search-on-full-disk](text-search-on-full-disk.md) | Text searches time out on a nearly full disk | Open |
+| [conditional-write-exceeds-read-limit](conditional-write-exceeds-read-limit.md) | A small conditional write gets a 400 if its stored rows exceed 64 MiB | Open |
+| [repair-refuses-searches](repair-refuses-searches.md) | Moves of query replicas refuse searches | Open |
+| [restart-waits-for-terms](restart-waits-for-terms.md) | After a power loss, all reads wait for the term index | Open |
+| [refusals-outlast-cut](refusals-outlast-cut.md) | Gateways avoid a returned query node beside a saturated mirror | Open |
+| [counts-bypass-search-gate](counts-bypass-search-gate.md) | Excess counts delay or refuse other reads | Open |
+| [text-insert-stalls-others](text-insert-stalls-others.md) | One large text insert delays all collections | Open |
+| [versioned-inserts-refuse-deletes](versioned-inserts-refuse-deletes.md) | Excess versioned inserts refuse deletes | Open |
+| [absent-attributes-slow-writes](absent-attributes-slow-writes.md) | Filters on absent attributes slow all writes for a week | Open |
+| [term-files-exhaust-mappings](term-files-exhaust-mappings.md) | Term files use up the mappings that segments need | Open |
+| [reset-instead-of-refusal](reset-instead-of-refusal.md) | A refused HTTP insert can end in a reset instead of 429 | Open |
+| [http-refusals-lower-goodput](http-refusals-lower-goodput.md) | Refused HTTP inserts lower a gateway's goodput | Open |
+| [many-collections-restart-slowly](many-collections-restart-slowly.md) | Calls fail for seconds after a restart with 1,000 collections | Open |
