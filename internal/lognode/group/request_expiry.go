@@ -16,14 +16,16 @@ import (
 //  2. The object store hangs, the backlog fills, and every resend is refused for 6 minutes. Another caller deletes k.
 //  3. The store recovers. The next resend finds no entry, and inserts k again.
 //
-// So the time in which a shard of the collection refuses inserts, or has no leader, does not count towards the age of those
-// entries. Every replica decides by the state of its own node, because any of them can lead in step 3.
+// So the time in which a shard of the collection refuses inserts, has no leader, or has its replica paused, does not count
+// towards the age of those entries. Every replica decides by the state of its own node, because any of them can lead in step 3.
 
 const (
 	// backlogMarginDivisor makes a backlog count as full slightly below its limit, because a follower does not see the refused records.
 	backlogMarginDivisor = 8
 	// outageLifetime is the longest time between two reports of one outage.
 	outageLifetime = ticksPerIdleMaintenance * TickInterval
+	// maxMaintenanceInterval is exceeded only by a replica that has not run. On resuming, it still knows its former leader.
+	maxMaintenanceInterval = 2 * outageLifetime
 )
 
 // requestExpiry is the state of a group at its last postponeRequestExpiry.
@@ -36,7 +38,9 @@ type requestExpiry struct {
 func (g *Group) postponeRequestExpiry() {
 	control, previous, now := g.host.admission, g.expiry, g.worker.now
 	g.expiry = requestExpiry{checkTime: now, retryEntryCount: g.state.retryEntryCount}
-	if g.leaderID == raft.None || slices.ContainsFunc(g.state.shards, func(s *shardLog) bool { return control.hasLastingRefusal(g, s) }) {
+	wasPaused := !previous.checkTime.IsZero() && now.Sub(previous.checkTime) > maxMaintenanceInterval
+	refusesInserts := slices.ContainsFunc(g.state.shards, func(s *shardLog) bool { return control.hasLastingRefusal(g, s) })
+	if wasPaused || refusesInserts || g.leaderID == raft.None {
 		g.collection.outageTime.Store(new(now))
 	}
 	outageTime := g.collection.outageTime.Load()

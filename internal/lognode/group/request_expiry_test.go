@@ -41,3 +41,22 @@ func TestRequestIDDoesNotAgeDuringAnOutageOfItsCollection(t *testing.T) {
 		require.Equal(t, retrytable.Absent, lookUpAfter(limits.RetryWindow/2, holder), name)
 	}
 }
+
+func TestRequestIDDoesNotAgeWhileItsReplicaIsPaused(t *testing.T) {
+	g := newAdmittingGroup(t)
+	g.leaderID = 1
+	header, retries := record.WriteHeader{Producer: record.ProducerID{1}}, g.state.shards[0].retries
+	retries.Insert(&header, 1, g.state.getLogTime())
+	lookUpAfter := func(duration, maintenanceInterval time.Duration) retrytable.Outcome {
+		for range duration / maintenanceInterval {
+			g.worker.now = g.worker.now.Add(maintenanceInterval)
+			g.postponeRequestExpiry()
+			retries.Expire(g.state.getLogTime())
+		}
+		outcome, _ := retries.Lookup(&header)
+		return outcome
+	}
+	require.Equal(t, retrytable.Duplicate, lookUpAfter(time.Second, time.Second))
+	require.Equal(t, retrytable.Duplicate, lookUpAfter(2*limits.RetryWindow, 2*limits.RetryWindow))
+	require.Equal(t, retrytable.Absent, lookUpAfter(2*limits.RetryWindow, outageLifetime+time.Second), "an idle replica is not paused")
+}
