@@ -185,14 +185,14 @@ func (p *fencedProducer) waitUntilFenceable(ctx context.Context, abandoned uint6
 }
 
 // endAbandonedCalls precedes a write of keys. It ends the abandoned calls that the header of that write does not fence.
-func (c *Client) endAbandonedCalls(ctx context.Context, name, collectionID string, keys keyList, options *writeOptions) *Error {
+func (c *Client) endAbandonedCalls(ctx context.Context, name, collectionID string, keys keyList, hasProducer bool, options *writeOptions) *Error {
 	// A late delete cannot undo a delete.
 	if !options.isDelete {
 		if failure := c.closeAbandonedDeletes(ctx, name, collectionID, options); failure != nil {
 			return failure
 		}
 	}
-	if options.requestID != "" && !c.acceptsProducerWithRequestID.Load() {
+	if !hasProducer {
 		return c.fenceAbandonedKeys(ctx, name, collectionID, keys, options)
 	}
 	return nil

@@ -74,7 +74,7 @@ type Client struct {
 	filterDeletes sync.Map
 	// ticket is nil before the first write.
 	ticket atomic.Pointer[heldTicket]
-	// acceptsProducerWithRequestID is set once a gateway has reported that with a ticket.
+	// acceptsProducerWithRequestID is set when a gateway reports that with a ticket, and cleared when one refuses it.
 	acceptsProducerWithRequestID atomic.Bool
 }
 

@@ -120,12 +120,17 @@ func (c *Client) deleteMatches(ctx context.Context, collection, collectionID, fi
 		retriesDisabled: options.retriesDisabled,
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
 			return c.sendWithTicket(ctx, stub, c.readClocks(), handleFailure, func(ticket *veclogv1.WriteTicket, _ uint32) (err error) {
-				request.WriteTicket = ticket
-				if request.RequestId == "" || c.acceptsProducerWithRequestID.Load() {
+				request.WriteTicket, request.Producer = ticket, nil
+				if c.maySendProducer(request.RequestId) {
 					request.Producer = caller
 					c.filterDeletes.Store(running, nil)
 				}
 				response, err = stub.Delete(ctx, request, grpc.Peer(&gateway))
+				if err != nil && isProducerRefusal(convertError(err)) {
+					c.acceptsProducerWithRequestID.Store(false)
+					request.Producer = nil
+					response, err = stub.Delete(ctx, request, grpc.Peer(&gateway))
+				}
 				return err
 			})
 		},

@@ -110,6 +110,8 @@ func (c *Client) runWrite(ctx context.Context, collection string, keys keyList, 
 	var target *producerTarget
 	// canBeFenced is false while no attempt has carried producer.
 	canBeFenced := false
+	// requiresProducer is set if only the header of each attempt fences the abandoned writes.
+	var requiresProducer bool
 	handleFailure := func(failure *Error) bool {
 		options.reportFailure(failure)
 		if gateway.Addr != nil {
@@ -128,7 +130,7 @@ func (c *Client) runWrite(ctx context.Context, collection string, keys keyList, 
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
 			return c.sendWithTicket(ctx, stub, startTime, handleFailure, func(ticket *veclogv1.WriteTicket, retryAgeMillis uint32) (err error) {
 				sent := writeAttempt{stub, collectionID, options.requestID, nil, ticket, grpc.Peer(&gateway), &options}
-				if options.requestID == "" || c.acceptsProducerWithRequestID.Load() {
+				if requiresProducer || c.maySendProducer(options.requestID) {
 					sent.producer, producer.RetryAgeMs, canBeFenced = producer, retryAgeMillis, true
 					c.producer.fillHeader(producer, target, &options)
 					defer func() { target.recordAttempt(producer, err) }()
@@ -139,12 +141,13 @@ func (c *Client) runWrite(ctx context.Context, collection string, keys keyList, 
 		},
 		handleFailure: handleFailure,
 	}
-	failure := c.runWithCollectionID(ctx, collection, &options, &outcome, func(resolvedID string) *Error {
+	writeWithSequence := func(resolvedID string) *Error {
+		requiresProducer = c.maySendProducer(options.requestID)
 		collectionID, target = resolvedID, c.producer.addTarget(collection, resolvedID)
 		running, failure := target.runningCalls.beginCall(ctx, callerDone, keys)
 		defer running.finishCall()
 		if failure == nil {
-			failure = c.endAbandonedCalls(ctx, collection, collectionID, keys, &options)
+			failure = c.endAbandonedCalls(ctx, collection, collectionID, keys, requiresProducer, &options)
 		}
 		if failure == nil {
 			producer = &veclogv1.Producer{Id: c.producer.ID[:], Sequence: c.producer.BeginWrite()}
@@ -159,6 +162,14 @@ func (c *Client) runWrite(ctx context.Context, collection string, keys keyList, 
 			if failure = outcome.annotateError(failure); canBeFenced && len(failure.UnknownRows) > 0 {
 				c.producer.recordAbandonedWrite(target, producer.Sequence, keys, failure.UnknownRows)
 			}
+		}
+		return failure
+	}
+	failure := c.runWithCollectionID(ctx, collection, &options, &outcome, func(resolvedID string) *Error {
+		failure := writeWithSequence(resolvedID)
+		if isProducerRefusal(failure) {
+			c.acceptsProducerWithRequestID.Store(false)
+			failure = writeWithSequence(resolvedID)
 		}
 		return failure
 	})

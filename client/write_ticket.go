@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
@@ -42,6 +45,18 @@ func (c *Client) getTicket(ctx context.Context, stub veclogv1.VeclogClient) (*he
 	default:
 		return nil, err
 	}
+}
+
+// maySendProducer reports whether a write with requestID, which may be empty, can carry a producer.
+func (c *Client) maySendProducer(requestID string) bool {
+	return requestID == "" || c.acceptsProducerWithRequestID.Load()
+}
+
+// isProducerRefusal reports whether failure is an older gateway's rejection of a producer beside a request ID. Such a gateway
+// can follow a newer one at any time, as after a failover, and it accepts the held ticket or replaces it without the flag.
+func isProducerRefusal(failure *Error) bool {
+	return failure != nil && failure.Code == codes.InvalidArgument && strings.HasPrefix(failure.Message, "request_id:") &&
+		strings.HasSuffix(failure.Message, "expected none because producer is set")
 }
 
 func (c *Client) storeTicket(value []byte) *heldTicket {

@@ -74,3 +74,31 @@ func TestMissedFenceFailsNoWriteAndIsRepeated(t *testing.T) {
 	require.True(t, sendsFence(nil))
 	require.False(t, sendsFence(nil))
 }
+
+func TestWriteWithRequestIDContinuesOnAnOlderGateway(t *testing.T) {
+	for _, hasFilter := range []bool{false, true} {
+		var isFenced atomic.Bool
+		c := connectToFakeGateway(t, func(_ context.Context, request any) (any, error) {
+			switch request := request.(*veclogv1.DeleteRequest); {
+			case request.Producer.GetSequence() == 1 && request.RequestId == "":
+				return nil, status.Error(codes.Internal, "reply lost")
+			case request.RequestId == "":
+				isFenced.Store(request.Producer.LowestPendingSequence > 1)
+			case request.Producer != nil:
+				return nil, status.Error(codes.InvalidArgument, `request_id: value is "1", expected none because producer is set`)
+			}
+			return &veclogv1.WriteResponse{}, nil
+		})
+		c.acceptsProducerWithRequestID.Store(true)
+		_, err := c.Delete(t.Context(), "photos", []string{"a"})
+		require.Error(t, err)
+		if hasFilter {
+			_, err = c.DeleteByFilter(t.Context(), "photos", "true", WithRequestID("1"), WithExpectedID(cachedCollectionID))
+		} else {
+			_, err = c.Delete(t.Context(), "photos", []string{"a"}, WithRequestID("1"))
+		}
+		require.NoError(t, err)
+		require.True(t, isFenced.Load(), "a write without a producer must follow a fence of the abandoned write")
+		require.False(t, c.maySendProducer("2"))
+	}
+}

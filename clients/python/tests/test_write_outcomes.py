@@ -19,6 +19,7 @@ from test_retries import DENIED, NOT_FOUND, REPLY_LOST, SUCCESS, Failure, connec
 
 import veclog
 from veclog import veclog_pb2 as api
+from veclog._scheduler import run_coroutine
 
 Write = Callable[[veclog.Client, str], object]
 WRITES: dict[str, Write] = {
@@ -459,3 +460,46 @@ def test_call_with_a_request_id_is_split_as_by_earlier_releases() -> None:
     with connect_to_gateway(Update=handle_update, Delete=lambda _, context: set_failure(context, unrecorded)) as client:
         client.update("photos", map(str, range(1500)), {"a": 1}, request_id="upload")
     assert row_counts == {"upload": 1000, "upload/rows-from-1000": 500}
+
+
+@pytest.mark.parametrize("arguments", [{"keys": ["a"]}, {"filter": "true"}])
+def test_write_with_a_request_id_continues_on_an_older_gateway(arguments: dict[str, Any]) -> None:
+    accepted: list[api.DeleteRequest] = []
+
+    def handle_delete(encoded: bytes, context: grpc.ServicerContext) -> bytes:
+        request = api.DeleteRequest.FromString(encoded)
+        if request.request_id and request.HasField("producer"):
+            message = 'request_id: value is "1", expected none because producer is set'
+            context.abort(grpc.StatusCode.INVALID_ARGUMENT, message)
+        accepted.append(request)
+        return SUCCESS if len(accepted) > 1 else set_failure(context, Failure(grpc.StatusCode.INTERNAL))
+
+    issued = api.GetWriteTicketResponse(accepts_producer_with_request_id=True).SerializeToString()
+    with connect_to_gateway(GetWriteTicket=lambda *_: issued, Delete=handle_delete) as client:
+        with pytest.raises(veclog.VeclogError):
+            client.delete("photos", ["a"])
+        client.delete("photos", **arguments, request_id="1")
+    abandoned, fence, write = accepted
+    assert fence.producer.lowest_pending_sequence > abandoned.producer.sequence
+    assert write.request_id == "1"
+
+
+def test_write_behind_a_blocked_worker_of_an_interrupted_call_ends_at_its_timeout() -> None:
+    is_blocked, is_finished = threading.Event(), threading.Event()
+
+    async def run_item(_: int) -> None:
+        if threading.current_thread() is threading.main_thread():
+            assert is_blocked.wait(TIMEOUT_SECONDS)
+            raise KeyboardInterrupt
+        with writer._producer.reserve_sequence():
+            is_blocked.set()
+            is_finished.wait(TIMEOUT_SECONDS)
+
+    with run_gateway(Delete=lambda *_: SUCCESS) as address, veclog.Client(address, timeout=0.1) as client:
+        writer = client._calls._writer
+        with pytest.raises(KeyboardInterrupt):
+            run_coroutine(writer._transport.scheduler.run_concurrently(run_item, [0, 1], 2))
+        with pytest.raises(veclog.UnavailableError, match="interrupted") as raised:
+            client.delete("photos", ["a"])
+        is_finished.set()
+    assert raised.value.retryable and raised.value.refused_rows == [0]

@@ -35,8 +35,8 @@ class Scheduler(Protocol):
     def check_interruption(self) -> None:
         """Raise an exception if the running call has been interrupted, but has not noticed that in a wait."""
 
-    async def wait_for_interrupted_calls(self) -> None:
-        """Return once the calls that were interrupted or canceled before this one have recorded their outcomes."""
+    async def wait_for_interrupted_calls(self, deadline: float) -> bool:
+        """Return whether the interrupted and canceled calls record their outcomes by the monotonic deadline."""
 
     async def run_conversion(self, function: Callable[[], Result], *, is_large: bool) -> Result:
         """Call a function that only computes. If is_large, other tasks run meanwhile."""
@@ -113,9 +113,12 @@ class BlockingScheduler:
         if (interruption := self._interruptions.get(threading.get_ident())) and interruption.is_set():
             raise _WorkerInterrupted
 
-    async def wait_for_interrupted_calls(self) -> None:
+    async def wait_for_interrupted_calls(self, deadline: float) -> bool:
         while any(interruption.is_set() for interruption in self._interruptions.copy().values()):
+            if time.monotonic() >= deadline:
+                return False
             time.sleep(_INTERRUPTION_POLL_SECONDS / 10)
+        return True
 
     async def run_conversion(self, function: Callable[[], Result], *, is_large: bool) -> Result:
         return function()
@@ -175,10 +178,11 @@ class AsyncioScheduler:
     def check_interruption(self) -> None:
         """Do nothing, because a task is always suspended when it is canceled."""
 
-    async def wait_for_interrupted_calls(self) -> None:
+    async def wait_for_interrupted_calls(self, deadline: float) -> bool:
         # Task.cancel only schedules the task, which then ends its call without suspending.
         for _ in range(_MAX_TASK_DEPTH):
             await asyncio.sleep(0)
+        return True
 
     async def run_conversion(self, function: Callable[[], Result], *, is_large: bool) -> Result:
         conversion = None

@@ -6,7 +6,7 @@ import time
 from typing import NamedTuple
 
 from . import veclog_pb2 as api
-from ._errors import VeclogError
+from ._errors import InvalidArgumentError, VeclogError
 from ._transport import Transport
 
 # After the first age one write fetches a new ticket. The others use the old one until the second.
@@ -31,6 +31,15 @@ def read_clocks() -> Instant:
     return Instant(time.monotonic(), time.time())
 
 
+def is_producer_refusal(error: VeclogError) -> bool:
+    """Return whether an older gateway, as after a failover, has rejected a producer beside a request_id."""
+    return (
+        isinstance(error, InvalidArgumentError)
+        and error.message.startswith("request_id:")
+        and error.message.endswith("expected none because producer is set")
+    )
+
+
 class TicketHolder:
     """Holds the latest ticket that a gateway has issued to one Client."""
 
@@ -39,7 +48,7 @@ class TicketHolder:
         # The value and the time of its receipt.
         self._held: tuple[bytes, Instant] | None = None
         self._refresh_lock = threading.Lock()
-        # Set once a gateway has reported it with a ticket.
+        # Set when a gateway reports it with a ticket, and cleared when one refuses it.
         self.accepts_producer_with_request_id = False
 
     async def get_ticket(self, deadline: float) -> api.WriteTicket:
@@ -66,6 +75,8 @@ class TicketHolder:
         return held
 
     def record_error(self, error: VeclogError) -> None:
-        """Take the new ticket of a gateway that has rejected the held one."""
+        """Take the new ticket of a gateway that has rejected the held one, or note that it refuses a producer."""
+        if is_producer_refusal(error):
+            self.accepts_producer_with_request_id = False
         if error.new_ticket:
             self._held = error.new_ticket, read_clocks()

@@ -30,7 +30,7 @@ from ._insert_window import InsertWindow
 from ._producer import CloseRequests, Producer, WriteRequest
 from ._scheduler import MAX_INLINE_ROW_COUNT, ItemFunction
 from ._session import Session
-from ._ticket import EXPIRED_AGE_MS, TicketHolder, read_clocks
+from ._ticket import EXPIRED_AGE_MS, TicketHolder, is_producer_refusal, read_clocks
 from ._token import Token, decode_token, encode_token
 from ._transport import EncodedFields, Transport
 from ._types import Collection, VectorType, WriteResult
@@ -147,7 +147,6 @@ class Writer:
         self._transport.check_process()
         if not keys:
             return WriteResult("")
-        await self._wait_for_interrupted_calls()
         # The first request shares its deadline with the lookups of the collection's ID.
         deadline = time.monotonic() + self._timeout
         outcome = _WriteOutcome(keys)
@@ -242,6 +241,7 @@ class Writer:
                 raise errors[0]
 
         try:
+            await self._wait_for_interrupted_calls(deadline)
             if expected_id:
                 await write_batches(expected_id)
             else:
@@ -256,8 +256,8 @@ class Writer:
     async def delete_matches(self, collection: str, filter: str, request_id: str, expected_id: str) -> WriteResult:
         """Delete by filter. If the target of an alias is retired or dropped meanwhile, continue on its new target."""
         self._transport.check_process()
-        await self._wait_for_interrupted_calls()
         deadline = time.monotonic() + max(self._timeout, _MIN_FILTER_DELETE_SECONDS)
+        await self._wait_for_interrupted_calls(deadline)
         collection_id = expected_id or await self._fetch_collection_id(collection, deadline, allow_stale=False)
         while True:
             try:
@@ -290,6 +290,7 @@ class Writer:
         async def run_attempt() -> api.WriteResponse:
             nonlocal may_have_deleted
             await self._attach_ticket(request, deadline)
+            request.ClearField("producer")
             if self._may_send_producer(request):
                 request.producer.CopyFrom(producer)
                 self._running_deletes[producer.id] = closure
@@ -301,6 +302,7 @@ class Writer:
                 may_have_deleted = earlier_may_have_deleted or not (error.is_unsent or isinstance(error, _REJECTIONS))
                 self._tickets.record_error(error)
                 self._session.add_position(collection, error.position)
+                error.retryable = error.retryable or is_producer_refusal(error)
                 raise
 
         closure = api.CloseProducerRequest(collection=collection, expected_id=expected_id, producer_id=producer.id)
@@ -315,7 +317,7 @@ class Writer:
             vars(replacement).update(vars(error))
             raise replacement from None
         finally:
-            if response is None and may_have_deleted and request.HasField("producer"):
+            if response is None and may_have_deleted and producer.id in self._running_deletes:
                 self._abandoned_deletes[producer.id] = closure
             self._running_deletes.pop(producer.id, None)
         self._session.add_position(collection, response.position)
@@ -329,10 +331,14 @@ class Writer:
                 await self._transport.call_method("CloseProducer", earlier, api.CloseProducerResponse, deadline)
                 self._abandoned_deletes.pop(earlier.producer_id, None)
 
-    async def _wait_for_interrupted_calls(self) -> None:
+    async def _wait_for_interrupted_calls(self, deadline: float) -> None:
         """Let the calls that their callers have given up record themselves as abandoned."""
-        if self._running_deletes or self._producer.has_pending_writes():
-            await self._transport.scheduler.wait_for_interrupted_calls()
+        if not self._running_deletes and not self._producer.has_pending_writes():
+            return
+        if not await self._transport.scheduler.wait_for_interrupted_calls(deadline):
+            error = UnavailableError("the call was not sent, because a thread of an interrupted call has not ended")
+            error.retryable = True
+            raise error
 
     def _may_send_producer(self, request: WriteRequest) -> bool:
         return not request.request_id or self._tickets.accepts_producer_with_request_id
@@ -466,6 +472,8 @@ class Writer:
         may_skip_rows = _may_skip_rows(request)
         start = read_clocks()
         deadline, is_movable = start.monotonic + timeout, True
+        # requires_producer is set if only the header of each attempt fences the abandoned writes.
+        sequence, requires_producer = 0, False
 
         async def run_attempt() -> None:
             nonlocal is_movable
@@ -473,7 +481,7 @@ class Writer:
             await self._attach_ticket(request, deadline)
             age_ms = int(1000 * min(start.get_age_seconds(), _MAX_WRITE_SECONDS))
             request.write_ticket.retry_age_ms = age_ms
-            if self._may_send_producer(request):
+            if requires_producer or request.HasField("producer") or self._may_send_producer(request):
                 self._producer.fill_header(request, sequence, age_ms, requires_fence=requires_fence)
             try:
                 response = await self._transport.send_request(
@@ -497,34 +505,45 @@ class Writer:
             if request.HasField("producer") and (unknown_keys := outcome.list_unknown_keys(rows)):
                 self._producer.record_abandoned_write(request, unknown_keys)
 
+        async def write_with_sequence() -> None:
+            nonlocal sequence, requires_producer
+            requires_producer = self._may_send_producer(request)
+            if not requires_producer and self._producer.get_highest_unfenced(request.expected_id):
+                await self._send_fence(request, keys, deadline)
+            with self._producer.reserve_sequence() as sequence, contextlib.ExitStack() as on_exit:
+                on_exit.callback(record_unknown_rows)
+                abandoned = self._producer.find_abandoned_sequence(request.expected_id, keys, sequence)
+                await self._wait_until_fenceable(abandoned, deadline)
+                if method != "Insert":
+                    return await self._transport.run_with_retries(run_attempt, deadline)
+                window = self._insert_windows.setdefault(request.collection, InsertWindow(self._transport.scheduler))
+                byte_count = _count_bytes(request, encoded_fields)
+                with contextlib.ExitStack() as held_slot:
+
+                    async def run_windowed_attempt() -> None:
+                        held_slot.close()
+                        slot = await window.acquire_slot(byte_count, deadline, start.monotonic)
+                        held_slot.callback(window.release_slot, slot)
+                        try:
+                            await run_attempt()
+                        except VeclogError as error:
+                            window.record_outcome(slot, error)
+                            raise
+                        window.record_outcome(slot, None)
+
+                    await self._transport.run_with_retries(run_windowed_attempt, deadline)
+
         keys = outcome.keys[rows]
         # A late delete cannot undo a delete.
         if method != "Delete" and self._abandoned_deletes:
             await self._close_abandoned_deletes(request.collection, request.expected_id, deadline)
-        if not self._may_send_producer(request) and self._producer.get_highest_unfenced(request.expected_id):
-            await self._send_fence(request, keys, deadline)
-        with self._producer.reserve_sequence() as sequence, contextlib.ExitStack() as on_exit:
-            on_exit.callback(record_unknown_rows)
-            abandoned = self._producer.find_abandoned_sequence(request.expected_id, keys, sequence)
-            await self._wait_until_fenceable(abandoned, deadline)
-            if method != "Insert":
-                return await self._transport.run_with_retries(run_attempt, deadline)
-            window = self._insert_windows.setdefault(request.collection, InsertWindow(self._transport.scheduler))
-            byte_count = _count_bytes(request, encoded_fields)
-            with contextlib.ExitStack() as held_slot:
-
-                async def run_windowed_attempt() -> None:
-                    held_slot.close()
-                    slot = await window.acquire_slot(byte_count, deadline, start.monotonic)
-                    held_slot.callback(window.release_slot, slot)
-                    try:
-                        await run_attempt()
-                    except VeclogError as error:
-                        window.record_outcome(slot, error)
-                        raise
-                    window.record_outcome(slot, None)
-
-                await self._transport.run_with_retries(run_windowed_attempt, deadline)
+        try:
+            await write_with_sequence()
+        except VeclogError as error:
+            if not is_producer_refusal(error):
+                raise
+            request.ClearField("producer")
+            await write_with_sequence()
 
 
 def _may_skip_rows(request: WriteRequest) -> bool:
