@@ -38,6 +38,6 @@ An exact search cannot tell an update from an insert, since both have a later po
 ## Limits
 
 - The loop corrects the mean of a class. All filters of one depth and target share a class.
-- `is_below_target` describes the mean of a kind, so a rare class can be corrected without ever showing there.
+- The reported recall is the mean of a kind, and `is_below_target` is also set if one class on one gateway is below its target. At first it was not, and an independent model-run test hid a recall of 0.6 behind 97% of searches with `rank_by`. Every class gets an equal share of the samples, so that correction took 43 to 82 s instead of 30 s.
 - A row that keeps leaving and re-entering the neighbors can count as missed. That understates the recall.
 - The levels still only add effort. A controller that also removes margin can use the same classes and both recalls, with levels below 0.

@@ -24,9 +24,13 @@ func (c *syntheticCollection) measureNearestRecall(query client.Query, queryCoun
 	foundCount := 0
 	for index := range queryCount {
 		query.Vector = buildVector(c.generator.FillQuery, index)
-		hits := c.runSearch(query).Hits
+		result := c.runSearch(query)
+		require.Len(c.t, result.Hits, query.TopK)
 		for _, neighbor := range c.searchExactly(client.Query{Vector: query.Vector, Filter: query.Filter, TopK: nearestCount}) {
-			if slices.ContainsFunc(hits, func(hit client.Hit) bool { return hit.Key == neighbor.Key }) {
+			hitIndex := slices.IndexFunc(result.Hits, func(hit client.Hit) bool { return hit.Key == neighbor.Key })
+			require.False(c.t, result.Exact && hitIndex < 0, "an exact answer lacks %v", neighbor)
+			if hitIndex >= 0 {
+				require.Equal(c.t, neighbor.Distance, result.Hits[hitIndex].Distance)
 				foundCount++
 			}
 		}

@@ -53,10 +53,22 @@ func TestRecallCountsTiesAndIgnoresLaterWrites(t *testing.T) {
 		"later update of a hit and a miss": {func(n []*querypb.Hit) {
 			n[0].Position, n[3] = appliedPosition+1, &querypb.Hit{Key: "other", Distance: 3.5, Position: 1}
 		}, 0.75},
+		"later update of a missed row": {func(n []*querypb.Hit) {
+			n[3] = &querypb.Hit{Key: "other", Distance: 3.5, Position: appliedPosition + 1}
+		}, 1},
 	} {
 		neighbors := buildAnswer(1, 1, 2, 3, 4).Hits
 		test.change(neighbors)
 		sampled := newSample(&querypb.SearchRequest{}, buildAnswer(1, 1, 2, 3, 4), 0.95)
+		expectedOfFirstAnswer := test.expected
+		if name == "later update of a hit and a miss" {
+			// Without earlierNeighbors, nothing shows that the updated row was a neighbor at the time of the answer.
+			expectedOfFirstAnswer = 2.0 / 3
+		}
+		measured, _, err := sampled.computeRecalls(neighbors, 1)
+		require.NoError(t, err)
+		require.Equal(t, recalls{expectedOfFirstAnswer, expectedOfFirstAnswer}, measured, name)
+
 		sampled.earlierNeighbors = buildAnswer(1, 1, 2, 3, 4).Hits
 		measured, hasNeighbors, err := sampled.computeRecalls(neighbors, 1)
 		require.NoError(t, err)
@@ -258,6 +270,9 @@ func TestRecallIsBelowTargetOnlyBeyondSamplingError(t *testing.T) {
 	require.False(t, isBelowTarget(newTally(250, 1)))
 	require.True(t, isBelowTarget(newTally(250, 1), newTally(250, 1)))
 	require.False(t, isBelowTarget(newTally(250, 1), newTally(250, 1), newTally(10, 100)))
+	frequentClass := newTally(1000, 100)
+	frequentClass.RecallSum, frequentClass.SquaredRecallSum = 1000, 1000
+	require.True(t, isBelowTarget(newTally(1000, 1), frequentClass), "a frequent class hides the misses of a rare one")
 }
 
 func TestFailedComparisonsDoNotInflateRecall(t *testing.T) {

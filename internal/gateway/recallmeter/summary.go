@@ -60,8 +60,13 @@ func SetRecall(description *veclogv1.Index, collectionID uint64, index *metapb.I
 	description.RecallByKind = map[string]*veclogv1.RecallMeasurement{}
 	for _, name := range kindNames[:storedRows] {
 		if e := combineTallies(tallies, func(kind string) bool { return kind == name }); e.sampleCount > 0 {
+			// A tally is that of one class on one gateway. In the mean, a frequent class would hide the misses of a rare one.
+			hasClassBelowTarget := slices.ContainsFunc(tallies, func(tally *gatewaypb.RecallTally) bool {
+				return tally.Kind == name && combineTallies([]*gatewaypb.RecallTally{tally}, func(string) bool { return true }).isBelowTarget()
+			})
 			description.RecallByKind[name] = &veclogv1.RecallMeasurement{
-				Recall: roundRecall(e.recall), TargetRecall: roundRecall(e.targetRecall), SampleCount: e.sampleCount, IsBelowTarget: e.isBelowTarget(),
+				Recall: roundRecall(e.recall), TargetRecall: roundRecall(e.targetRecall), SampleCount: e.sampleCount,
+				IsBelowTarget: e.isBelowTarget() || hasClassBelowTarget,
 			}
 		}
 	}
