@@ -64,7 +64,7 @@ type RecallMeasurement struct {
 	// TargetRecall is the mean target of those searches, which can set their own.
 	TargetRecall float64 `json:"target_recall"`
 	SampleCount  int     `json:"sample_count"`
-	// IsBelowTarget is true if Recall is below TargetRecall by more than the sampling error.
+	// IsBelowTarget is true if Recall, or that of the searches of one depth and target, is below its target by more than the sampling error.
 	IsBelowTarget bool `json:"is_below_target"`
 }
 

@@ -3422,7 +3422,7 @@ type RecallMeasurement struct {
 	// The mean target of those searches, which can set their own.
 	TargetRecall float64 `protobuf:"fixed64,2,opt,name=target_recall,json=targetRecall,proto3" json:"target_recall,omitempty"`
 	SampleCount  uint32  `protobuf:"varint,3,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
-	// recall is below target_recall by more than the sampling error.
+	// recall, or that of the searches of one depth and target, is below its target by more than the sampling error.
 	IsBelowTarget bool `protobuf:"varint,4,opt,name=is_below_target,json=isBelowTarget,proto3" json:"is_below_target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

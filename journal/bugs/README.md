@@ -498,3 +498,4 @@ The [journal](../README.md) has the design decisions.
 | [reset-instead-of-refusal](reset-instead-of-refusal.md) | A refused HTTP insert can end in a reset instead of 429 | Open |
 | [http-refusals-lower-goodput](http-refusals-lower-goodput.md) | Refused HTTP inserts lower a gateway's goodput | Open |
 | [many-collections-restart-slowly](many-collections-restart-slowly.md) | Calls fail for seconds after a restart with 1,000 collections | Open |
+| [recall-of-slightly-short-rows](recall-of-slightly-short-rows.md) | The index misses a few rows that are slightly short, or near the mean direction | Open |

@@ -39,7 +39,7 @@ The earlier test for outliers had the same fault, but read the list's node only 
 
 **Cost.** Under `l2`, writing an entry takes 10 to 220 ns more from 64 dimensions on, and up to 0.9 µs more at 16 and 32, where encoding a row takes 4 µs or more. A codebook has 8 more bytes a list. Real embeddings were not measured.
 
-**Limits.** The table holds 512 lists, and prefers those with the longest residuals. Under `cosine`, a row in the direction of the mean is not treated as an inner row, and was not examined.
+**Limits.** The table holds 512 lists, and prefers those with the longest residuals. Slightly short rows, and rows in the direction of the mean under `cosine`, are [still missed](recall-of-slightly-short-rows.md).
 
 On a real cluster, the original rows now have a recall of 1.00 without any change of the effort.
 

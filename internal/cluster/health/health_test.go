@@ -188,6 +188,8 @@ func TestSingleProblems(t *testing.T) {
 		}},
 		{"low recall", "^filtered searches of collection a have a recall of 0.900, below their target_recall of 0.99.*miss more", Warning,
 			setRecall(&veclogv1.RecallMeasurement{Recall: 0.9, TargetRecall: 0.99, IsBelowTarget: true})},
+		{"low recall of a rare class", "^filtered searches of collection a with a certain top_k.*miss more", Warning,
+			setRecall(&veclogv1.RecallMeasurement{Recall: 0.98, TargetRecall: 0.95, IsBelowTarget: true})},
 		{"searches with a lower target", "", Warning, setRecall(&veclogv1.RecallMeasurement{Recall: 0.9, TargetRecall: 0.85})},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -26,6 +26,9 @@ func (d *diagnosis) addIndexImpacts(collection Collection) {
 	for _, kind := range slices.Sorted(maps.Keys(index.RecallByKind)) {
 		if measured := index.RecallByKind[kind]; measured.IsBelowTarget {
 			cause := fmt.Sprintf("%s searches of collection %s have a recall of %.3f, below their target_recall of %.4g", kind, collection.Name, measured.Recall, measured.TargetRecall)
+			if measured.Recall >= measured.TargetRecall {
+				cause = fmt.Sprintf("%s searches of collection %s with a certain top_k, candidate_count or target_recall are below their target", kind, collection.Name)
+			}
 			addImpact(d.explainBy(nil, cause), impact{description: "they miss more neighbors than requested, until each gateway has raised their effort"})
 		}
 	}

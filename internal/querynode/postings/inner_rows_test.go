@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -49,6 +50,24 @@ func TestRecallHoldsUnderL2IfAFewRowsAreNearTheOriginOrTheCenter(t *testing.T) {
 			c.requireRecall(t, w, defaultTarget, nodeCount, name)
 		}
 	}
+}
+
+// See journal/bugs/recall-of-slightly-short-rows.md.
+func TestRecallHoldsUnderL2IfAFewRowsAreSlightlyShort(t *testing.T) {
+	t.Parallel()
+	c := newCorpus(t, newInnerRowSet(0.78, 0), vector.Space{Dimension: 192, Metric: vector.L2}, outerRowCount, outerRowCount+12)
+	w := c.newWorkload(t, 300, 10, "")
+	w.setCalibration(postings.Calibration{ThresholdOffset: -1.25, UsualProbeCount: 12})
+	totals := searchTotals{expectedCount: 10 * len(w.queries)}
+	for index, query := range w.queries {
+		query.TargetRecall = defaultTarget
+		for _, hit := range c.searchNodes(t, query, 1, &searchTotals{}) {
+			if hit.Distance <= w.expected[index][query.TopK-1].Distance {
+				totals.foundCount++
+			}
+		}
+	}
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, totals.getRecall(), defaultTarget) })
 }
 
 // Most lists are local at 16 dimensions, and entries have sketches at 768. The mean of the rows is far from the origin.
