@@ -261,16 +261,16 @@ func TestRestartedMirrorDetectsARollbackOfItsTarget(t *testing.T) {
 	arguments := []string{"photos", "photos", "--target-address", joinAddresses(target), "--until-caught-up"}
 	insertNamedRows(t, source.Client, "photos", "early", 2)
 	require.NoError(t, startMirror(t, source, arguments...).waitForExit())
-	target.KillNodes()
-	restoreLogs := copyVolumes(t, target, "log")
-	target.StartNodes()
+	restoreTarget := copyCluster(t, target)
 	insertNamedRows(t, source.Client, "photos", "later", 3)
 	require.NoError(t, startMirror(t, source, arguments...).waitForExit())
 
-	// The target keeps a checkpoint that is later than its rows.
-	target.KillNodes()
-	restoreLogs()
-	target.StartNodes()
+	// A mirror stores its last checkpoint again while it waits for the query nodes of the restored target.
+	meta := metaCluster{target, t}
+	checkpoints := meta.runOperation("meta-0", clientv3.OpGet("/veclog/mirror-checkpoints/", clientv3.WithPrefix())).Get().Kvs
+	require.Len(t, checkpoints, 1)
+	restoreTarget()
+	meta.runOperation("meta-0", clientv3.OpPut(string(checkpoints[0].Key), string(checkpoints[0].Value)))
 	require.NoError(t, startMirror(t, source, arguments...).waitForExit())
 	waitForRowCount(t, target, 5)
 }

@@ -4,7 +4,7 @@
 
 **Cause.** The expected sum of the target's heads existed only in the mirror's memory. While the verification waited for a query node, the mirror kept storing the checkpoint that it had verified before the rollback, and the next process trusted it.
 
-**Fix.** Each stored checkpoint has the sum of the heads that the target has acknowledged by then, and a session verifies it before its first write. That also covers log disks that return without the meta disks while no mirror runs, which a conditional store of the checkpoint would not.
+**Fix.** Each stored checkpoint has the sum of the heads that the target has acknowledged by then, and a session verifies it before its first write. A conditional store of the checkpoint would have needed a new condition in the gateway and the metadata.
 
 **Cost.** One field of `MirrorCheckpoint`. A gateway of feature version 5 refuses it, so the mirror repeats each such call without the field, and has only the previous check.
 
