@@ -105,7 +105,8 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	searchStreams := searchstream.Pool{AddSideSockets: runtime.AddSideSockets}
 	cluster := &backend.Cluster{
 		NodeName: runtime.Name, Catalog: runtime.Catalog, Store: runtime.Meta, Log: log, Clocks: log.GetClocks(), Logger: runtime.Logger, Panics: runtime.Panics,
-		Collections: backend.NewCollectionCache(runtime.Catalog, backend.NewAliasesRevisionReader(log.GetConnection)), Metrics: backend.NewMetrics(runtime.Registry, runtime.Catalog),
+		Collections:   backend.NewCollectionCache(runtime.Catalog, backend.NewAliasesRevisionReader(runtime.Catalog, log.GetConnection)),
+		Metrics:       backend.NewMetrics(runtime.Registry, runtime.Catalog),
 		SnapshotStore: metastore.SnapshotStore{Catalog: runtime.Catalog}, DropRetention: config.DropRetention,
 		RecallMeter: recallmeter.New(recallmeter.Config{
 			Catalog: runtime.Catalog, UpdateIndex: runtime.Meta.UpdateIndex, CPUShare: config.RecallCPUShare, Logger: runtime.Logger, Metrics: runtime.Metrics,

@@ -32,7 +32,7 @@ type etcdConnection struct {
 	logger    *slog.Logger
 	endpoints *endpointSelector
 	history   historyGuard
-	// confirmation is nil without Config.ReadLogGeneration.
+	// confirmation is nil without Config.ReadLogHistory.
 	confirmation *termConfirmation
 
 	// lifetime ends when Store.Close is called, which then waits for background.

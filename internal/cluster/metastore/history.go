@@ -104,6 +104,17 @@ func (s *Store) RefusesOldDisk() bool {
 	return isLacking
 }
 
+// GetHistoryMarker returns the last marker that the node's local copy has committed in the cluster that it uses, or nil.
+func (s *Store) GetHistoryMarker() *metapb.HistoryMarker {
+	g := &s.etcd.history
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.floor.clusterID != "" && g.floor.clusterID != g.seen.clusterID {
+		return nil
+	}
+	return g.marker
+}
+
 // checkAnswer accepts or refuses the answer to a request that started after getHistory returned before.
 func (g *historyGuard) checkAnswer(before, answer history) error {
 	g.mutex.Lock()

@@ -42,9 +42,9 @@ type Config struct {
 	OnRecovery func(reason error)
 	// LocalCopyPath and LogNodeName are set by a log node, which keeps a copy of the catalog in that file.
 	LocalCopyPath, LogNodeName string
-	// ReadLogGeneration, if set, returns the latest generation that the log nodes know, or fails if none answers.
+	// ReadLogHistory, if set, returns what the log nodes know of the metadata, or fails if none answers.
 	// Calls then return only once it has confirmed their Raft term, unless their context comes from SkipConfirmation.
-	ReadLogGeneration func(context.Context) (int64, error)
+	ReadLogHistory func(context.Context) (LogHistory, error)
 }
 
 // Store is a client of the meta nodes. It is safe for concurrent use.
@@ -75,8 +75,8 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	}
 	store.keyReader, store.fenceWriter = newOperationBatcher(&store.etcd, maxRunningReadBatches), newOperationBatcher(&store.etcd, maxRunningFenceBatches)
 	store.etcd.lifetime, store.etcd.cancel = context.WithCancel(SkipConfirmation(context.WithoutCancel(ctx)))
-	if config.ReadLogGeneration != nil {
-		store.etcd.confirmation = &termConfirmation{readLogGeneration: config.ReadLogGeneration, lock: semaphore.NewWeighted(1)}
+	if config.ReadLogHistory != nil {
+		store.etcd.confirmation = &termConfirmation{readLogHistory: config.ReadLogHistory, lock: semaphore.NewWeighted(1)}
 	}
 	if config.LocalCopyPath != "" {
 		store.localCopy = openLocalCopy(config.LocalCopyPath, config.LogNodeName, &store.etcd)

@@ -51,6 +51,7 @@ func (s *monitorService) GetAliasesRevision(_ context.Context, request *nodepb.G
 	state := s.runtime.Catalog.GetState()
 	return &nodepb.GetAliasesRevisionResponse{
 		Revision: state.AliasesRevision, IsGatewayRetired: !state.AdmitsGateway(request.GatewayProcessId, request.GatewayRevision),
+		RefusesOldDisk: s.runtime.Meta.RefusesOldDisk(),
 	}, nil
 }
 

@@ -185,7 +185,7 @@ func (r *Runtime) ConnectMeta(ctx context.Context) error {
 	case metapb.RoleLog:
 		config.LocalCopyPath, config.LogNodeName = filepath.Join(r.DataDirectory, metadataCopyFileName), r.Name
 	case metapb.RoleGateway, metapb.RoleFlush:
-		config.ReadLogGeneration = r.readLogGeneration
+		config.ReadLogHistory = r.readLogHistory
 	}
 	store, err := metastore.Open(ctx, config)
 	if err != nil {

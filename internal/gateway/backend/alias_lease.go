@@ -25,15 +25,18 @@ const (
 // ReadAliasesRevision returns the metastore.CatalogState.AliasesRevision of a node.
 type ReadAliasesRevision func(ctx context.Context, nodeName string) (int64, error)
 
-// NewAliasesRevisionReader returns a function that calls the nodes through connect.
-func NewAliasesRevisionReader(connect func(nodeName string) (grpc.ClientConnInterface, error)) ReadAliasesRevision {
+// NewAliasesRevisionReader returns a function that calls the nodes through connect. It fails if the revision is not comparable with those of catalog.
+func NewAliasesRevisionReader(catalog *metastore.Catalog, connect func(nodeName string) (grpc.ClientConnInterface, error)) ReadAliasesRevision {
 	return func(ctx context.Context, nodeName string) (int64, error) {
 		connection, err := connect(nodeName)
 		if err != nil {
 			return 0, err
 		}
 		response, err := nodepb.NewMonitorClient(connection).GetAliasesRevision(ctx, &nodepb.GetAliasesRevisionRequest{})
-		return response.GetRevision(), err
+		if err != nil {
+			return 0, err
+		}
+		return response.Revision, catalog.CheckRevisionIsComparable(response.RefusesOldDisk)
 	}
 }
 

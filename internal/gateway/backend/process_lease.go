@@ -86,7 +86,7 @@ func (l *ProcessLease) isAdmittedBy(ctx context.Context, nodeName string) bool {
 	request := &nodepb.GetAliasesRevisionRequest{}
 	request.GatewayProcessId, request.GatewayRevision = l.catalog.GetGatewayProcess()
 	response, err := nodepb.NewMonitorClient(connection).GetAliasesRevision(ctx, request)
-	return err == nil && !response.IsGatewayRetired
+	return err == nil && !response.IsGatewayRetired && l.catalog.CheckRevisionIsComparable(response.RefusesOldDisk) == nil
 }
 
 func (l *ProcessLease) confirmWithMetaNodes(ctx context.Context) bool {

@@ -157,7 +157,9 @@ func (x *GetGenerationRequest) GetAsksLogNodes() bool {
 type GetGenerationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest generation of the metadata that the node has used, or that a rebuild has announced to it.
-	Generation    int64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation int64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The encoded veclog.meta.HistoryMarker of each log node that has answered and has one. Feature version 6.
+	Markers       [][]byte `protobuf:"bytes,2,rep,name=markers,proto3" json:"markers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +199,13 @@ func (x *GetGenerationResponse) GetGeneration() int64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *GetGenerationResponse) GetMarkers() [][]byte {
+	if x != nil {
+		return x.Markers
+	}
+	return nil
 }
 
 type GetAliasesRevisionRequest struct {
@@ -258,8 +267,10 @@ type GetAliasesRevisionResponse struct {
 	Revision int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The node would refuse an append with the request's gateway_process_id.
 	IsGatewayRetired bool `protobuf:"varint,2,opt,name=is_gateway_retired,json=isGatewayRetired,proto3" json:"is_gateway_retired,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The meta nodes that answered the node last lack its marker, so their revisions are not comparable with its own.
+	RefusesOldDisk bool `protobuf:"varint,3,opt,name=refuses_old_disk,json=refusesOldDisk,proto3" json:"refuses_old_disk,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetAliasesRevisionResponse) Reset() {
@@ -302,6 +313,13 @@ func (x *GetAliasesRevisionResponse) GetRevision() int64 {
 func (x *GetAliasesRevisionResponse) GetIsGatewayRetired() bool {
 	if x != nil {
 		return x.IsGatewayRetired
+	}
+	return false
+}
+
+func (x *GetAliasesRevisionResponse) GetRefusesOldDisk() bool {
+	if x != nil {
+		return x.RefusesOldDisk
 	}
 	return false
 }
@@ -1058,17 +1076,19 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x16FindStartProbeResponse\x12\x19\n" +
 	"\bis_found\x18\x01 \x01(\bR\aisFound\"<\n" +
 	"\x14GetGenerationRequest\x12$\n" +
-	"\x0easks_log_nodes\x18\x01 \x01(\bR\fasksLogNodes\"7\n" +
+	"\x0easks_log_nodes\x18\x01 \x01(\bR\fasksLogNodes\"Q\n" +
 	"\x15GetGenerationResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x03R\n" +
-	"generation\"t\n" +
+	"generation\x12\x18\n" +
+	"\amarkers\x18\x02 \x03(\fR\amarkers\"t\n" +
 	"\x19GetAliasesRevisionRequest\x12,\n" +
 	"\x12gateway_process_id\x18\x01 \x01(\x06R\x10gatewayProcessId\x12)\n" +
-	"\x10gateway_revision\x18\x02 \x01(\x03R\x0fgatewayRevision\"f\n" +
+	"\x10gateway_revision\x18\x02 \x01(\x03R\x0fgatewayRevision\"\x90\x01\n" +
 	"\x1aGetAliasesRevisionResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12,\n" +
-	"\x12is_gateway_retired\x18\x02 \x01(\bR\x10isGatewayRetired\"6\n" +
+	"\x12is_gateway_retired\x18\x02 \x01(\bR\x10isGatewayRetired\x12(\n" +
+	"\x10refuses_old_disk\x18\x03 \x01(\bR\x0erefusesOldDisk\"6\n" +
 	"\x11GetMetricsRequest\x12!\n" +
 	"\ffamily_names\x18\x01 \x03(\tR\vfamilyNames\"f\n" +
 	"\x12GetMetricsResponse\x12\x1a\n" +

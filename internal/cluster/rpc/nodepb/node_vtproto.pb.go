@@ -78,6 +78,15 @@ func (m *GetGenerationResponse) CloneVT() *GetGenerationResponse {
 	}
 	r := new(GetGenerationResponse)
 	r.Generation = m.Generation
+	if rhs := m.Markers; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Markers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -114,6 +123,7 @@ func (m *GetAliasesRevisionResponse) CloneVT() *GetAliasesRevisionResponse {
 	r := new(GetAliasesRevisionResponse)
 	r.Revision = m.Revision
 	r.IsGatewayRetired = m.IsGatewayRetired
+	r.RefusesOldDisk = m.RefusesOldDisk
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -463,6 +473,15 @@ func (this *GetGenerationResponse) EqualVT(that *GetGenerationResponse) bool {
 	if this.Generation != that.Generation {
 		return false
 	}
+	if len(this.Markers) != len(that.Markers) {
+		return false
+	}
+	for i, vx := range this.Markers {
+		vy := that.Markers[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -505,6 +524,9 @@ func (this *GetAliasesRevisionResponse) EqualVT(that *GetAliasesRevisionResponse
 		return false
 	}
 	if this.IsGatewayRetired != that.IsGatewayRetired {
+		return false
+	}
+	if this.RefusesOldDisk != that.RefusesOldDisk {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1067,6 +1089,15 @@ func (m *GetGenerationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Markers) > 0 {
+		for iNdEx := len(m.Markers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Markers[iNdEx])
+			copy(dAtA[i:], m.Markers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Markers[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -1148,6 +1179,16 @@ func (m *GetAliasesRevisionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusesOldDisk {
+		i--
+		if m.RefusesOldDisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.IsGatewayRetired {
 		i--
@@ -1921,6 +1962,12 @@ func (m *GetGenerationResponse) SizeVT() (n int) {
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
+	if len(m.Markers) > 0 {
+		for _, b := range m.Markers {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1951,6 +1998,9 @@ func (m *GetAliasesRevisionResponse) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
 	if m.IsGatewayRetired {
+		n += 2
+	}
+	if m.RefusesOldDisk {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2503,6 +2553,38 @@ func (m *GetGenerationResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Markers", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Markers = append(m.Markers, make([]byte, postIndex-iNdEx))
+			copy(m.Markers[len(m.Markers)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2673,6 +2755,26 @@ func (m *GetAliasesRevisionResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsGatewayRetired = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesOldDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesOldDisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4572,6 +4674,37 @@ func (m *GetGenerationResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Markers", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Markers = append(m.Markers, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4742,6 +4875,26 @@ func (m *GetAliasesRevisionResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsGatewayRetired = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesOldDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesOldDisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
