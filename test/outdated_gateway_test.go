@@ -3,13 +3,17 @@ package test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -62,6 +66,41 @@ func TestGatewayServesNoAliasOfAnOldMetaDisk(t *testing.T) {
 			require.Error(t, err)
 			running := cluster.NewClient(client.Config{Addresses: cluster.GetGRPCAddresses()[:1]})
 			require.Len(t, getRows(t, running, "photos", "current"), 1, "a gateway that ignores the old disk keeps its leases")
+		})
+	}
+}
+
+func TestGatewayWithoutMetaNodesReadsNoRetiredCollection(t *testing.T) {
+	t.Parallel()
+	for name, partitionMode := range map[string]client.WriteMode{"before the fence": client.Fenced, "before the retirement": client.Retired} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, connected, partitioned := startSwitchedCluster(t)
+			createSmallCollection(t, connected, "other", 1)
+			require.Len(t, getRows(t, partitioned, "live", "v2"), 1)
+			require.Empty(t, getRows(t, partitioned, "other", "v2"))
+			// A gateway reads only strongly at its start.
+			time.Sleep(fanout.MaxStaleness)
+			var state client.WriteState
+			for _, mode := range []client.WriteMode{client.Fenced, client.Retired} {
+				if mode == partitionMode {
+					c.PartitionNodes("gateway-1", "meta")
+				}
+				var err error
+				state, err = connected.SetWriteState(harness.NewContext(t), &veclogv1.SetWriteStateRequest{
+					Collection: "v2", Mode: string(mode), Peer: "remote", PeerId: "0000000000001234", ExpectedEpoch: new(state.Epoch),
+					FenceTimeout: durationpb.New(time.Hour),
+				})
+				require.NoError(t, err)
+			}
+			for _, name := range []string{"live", "v2"} {
+				_, err := partitioned.Get(harness.NewContext(t), name, []string{"v2"}, client.WithoutRetries())
+				requireRetryable(t, err)
+				_, err = partitioned.Get(harness.NewContext(t), name, []string{"v2"}, client.WithoutRetries(), client.WithStrongConsistency())
+				requireRetryable(t, err)
+			}
+			insertRows(t, partitioned, "other", client.Row{Key: "later", Vector: []float32{1}})
+			require.Len(t, getRows(t, partitioned, "other", "later"), 1)
 		})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
@@ -17,11 +16,7 @@ type HeadsReader interface {
 // ReadFences returns the write fence of each log group of a collection, in any order. Each is at least as late as every fence that its
 // group had acknowledged before the call. It requires feature version 6.
 func ReadFences(ctx context.Context, log HeadsReader, schema *metapb.Collection) (fences []record.Fence, err error) {
-	request := HeadsRequest{OnHead: func(uint32, uint64) {}, onFence: func(_ uint32, received *logpb.WriteFence) {
-		fence := record.Fence{Epoch: received.Epoch}
-		copy(fence.Writer[:], received.Writer)
-		fences = append(fences, fence)
-	}}
+	request := HeadsRequest{OnHead: func(uint32, uint64) {}, OnFence: func(fence record.Fence) { fences = append(fences, fence) }}
 	// Shard i is the first shard of log group i.
 	for index := range schema.LogGroupCount {
 		request.Shards = append(request.Shards, index)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
 // HeadsRequest selects shards for ReadHeads. OnHead runs on the caller's goroutine.
@@ -18,8 +19,8 @@ type HeadsRequest struct {
 	Shards []uint32
 	// OnHead is called once per shard, as soon as its head is known.
 	OnHead func(shard uint32, head uint64)
-	// onFence, unless it is nil, is called once per shard with the write fence of its group.
-	onFence func(shard uint32, fence *logpb.WriteFence)
+	// OnFence, unless it is nil, is called once per shard with the write fence of its group, if its leader reports that.
+	OnFence func(fence record.Fence)
 	// onBranches is called after OnHead with the branch IDs of the shard's branchPositions, if its leader reports those.
 	branchPositions map[uint32][]uint64
 	onBranches      func(shard uint32, ids []uint32)
@@ -59,7 +60,7 @@ func (c *Client) ReadHeads(ctx context.Context, collection *metapb.Collection, r
 	askLeaders := func(repeatsFailed bool) <-chan struct{} {
 		changed := c.leaders.getChanged()
 		for p, peerRequest := range c.assignHeadRequests(collection, unanswered, repeatsFailed) {
-			peerRequest.IncludesFences = request.onFence != nil
+			peerRequest.IncludesFences = request.OnFence != nil
 			peerRequest.BranchQueries = request.selectBranchQueries(peerRequest.Shards)
 			go p.readHeads(ctx, peerRequest, replies)
 		}
@@ -119,7 +120,9 @@ func applyHeadsReply(reply headsReply, request HeadsRequest, unanswered map[uint
 				request.onBranches(shard, branches.BranchIds)
 			}
 			if index < len(reply.Fences) {
-				request.onFence(shard, reply.Fences[index])
+				fence := record.Fence{Epoch: reply.Fences[index].Epoch}
+				copy(fence.Writer[:], reply.Fences[index].Writer)
+				request.OnFence(fence)
 			}
 		}
 	}

@@ -39,7 +39,7 @@ const (
 	writeStatePrefix = catalogPrefix + "write-states/"
 	// aliasAnnouncementPrefix holds the names of the aliases that are about to be switched or deleted.
 	aliasAnnouncementPrefix = catalogPrefix + "alias-announcements/"
-	// aliasDeletionKey records the revision of the last deletion of an alias, of the last announcement, or of EndAliasLeases.
+	// aliasDeletionKey records the revision of the last deletion of an alias, of the last announcement or fence for a move, or of EndAliasLeases.
 	aliasDeletionKey = catalogPrefix + "alias-deletion"
 	// retirementKey records the revision of the last RetireGateway.
 	retirementKey = catalogPrefix + "gateway-retirement"

@@ -28,6 +28,12 @@ func (s *CatalogState) GetCopy(collectionID uint64) writestate.Collection {
 	return writestate.Collection{Name: s.Collections[collectionID].GetName(), ID: collectionID, State: s.WriteStates[collectionID]}
 }
 
+// IsFencedForMove reports whether state is the fence of a switch to another cluster. That switch changes no alias in this cluster, so
+// its fence ends the alias leases instead.
+func (s *CatalogState) IsFencedForMove(state *metapb.WriteState) bool {
+	return state.GetMode() == writestate.Fenced && s.Collections[state.PeerId] == nil
+}
+
 // checkWriteStateIsChangeable precedes every transition and every write of a mirror checkpoint.
 func (s *CatalogState) checkWriteStateIsChangeable(collectionID uint64) error {
 	if err := s.checkLive(collectionID); err != nil || !s.UnverifiedWriteStates[collectionID] {
@@ -80,6 +86,9 @@ func (c *change) replaceWriteState(collectionID uint64, state *metapb.WriteState
 		c.deleteKey(formatCollectionKey(mirrorCheckpointPrefix, collectionID))
 	}
 	c.putPendingWriteState(collectionID, state)
+	if c.readState.IsFencedForMove(state) {
+		c.writes = append(c.writes, clientv3.OpPut(aliasDeletionKey, ""))
+	}
 	c.resultID = state.Epoch
 }
 

@@ -50,11 +50,17 @@ func (c *CollectionCache) hasAliasLease() bool {
 	return isLeaseValid(c.aliasLeaseStart.Load(), aliasLeaseDuration)
 }
 
-// RenewAliasLease renews the lease while the catalog has aliases, until ctx ends.
+// RenewAliasLease renews the lease until ctx ends. MayMissRetirement needs it in a catalog without aliases too.
 func (c *CollectionCache) RenewAliasLease(ctx context.Context) {
+	// The confirmation that succeeded last comes first, or the lease would expire during each timeout of the other.
+	confirmations := []func(context.Context) bool{c.confirmWithLogNodes, c.confirmWithMetaNodes}
 	for {
-		if start := time.Now(); len(c.catalog.GetState().Aliases) > 0 && (c.confirmWithLogNodes(ctx) || c.confirmWithMetaNodes(ctx)) {
-			c.aliasLeaseStart.Store(&start)
+		for index, confirm := range confirmations {
+			if start := time.Now(); confirm(ctx) {
+				c.aliasLeaseStart.Store(&start)
+				confirmations[0], confirmations[index] = confirm, confirmations[0]
+				break
+			}
 		}
 		if wait.Sleep(ctx, aliasRenewalInterval) != nil {
 			return

@@ -8,6 +8,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
 // ListIndexes returns 0 to count-1.
@@ -36,15 +37,24 @@ func SelectPositions(positions []uint64, shards []uint32) []uint64 {
 	return selected
 }
 
-// ReadHeads returns the confirmed heads of shards, indexed by shard.
+// ReadHeads returns the confirmed heads of shards, indexed by shard. It fails if the logs show a retirement that the catalog lacks.
 func (c *Cluster) ReadHeads(ctx context.Context, target *Collection, shards []uint32) ([]uint64, error) {
-	heads := make([]uint64, target.Schema.ShardCount)
+	heads, stored := make([]uint64, target.Schema.ShardCount), c.Catalog.GetState().WriteStates[target.Schema.Id]
+	var lastFence record.Fence
 	err := c.Log.ReadHeads(ctx, target.Schema, logclient.HeadsRequest{
 		Shards: shards,
 		OnHead: func(shardIndex uint32, head uint64) { heads[shardIndex] = head },
+		OnFence: func(fence record.Fence) {
+			if fence.Epoch > lastFence.Epoch {
+				lastFence = fence
+			}
+		},
 	})
 	if err != nil {
 		return nil, cmp.Or(c.Collections.CheckNotDropped(target), fmt.Errorf("read confirmed heads from the log leaders: %w", err))
+	}
+	if err := checkFenceIsKnown(target, stored, lastFence); err != nil {
+		return nil, err
 	}
 	return heads, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/writestate"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 )
 
@@ -63,6 +64,28 @@ func (c *CollectionCache) CheckNotRetired(name string, target *Collection, hasEx
 // IsSuperseded reports whether the catalog shows that a successor has taken over from target.
 func (c *CollectionCache) IsSuperseded(target *Collection) bool {
 	return writestate.IsSuperseded(c.catalog.GetState().WriteStates[target.Schema.Id])
+}
+
+// MayMissRetirement reports whether target can be retired without the catalog showing that, so that each read must ask its logs.
+//
+// Invariant: a successor accepts writes only once the logs of its source have the retirement, and every gateway either has the
+// fence that preceded it or has lost its alias lease. Otherwise a gateway without meta nodes would serve the source indefinitely.
+func (c *CollectionCache) MayMissRetirement(target *Collection) bool {
+	// The state is read second, so it is at least as recent as the one for which the lease was granted.
+	return c.readAliasesRevision != nil && !c.hasAliasLease() || c.catalog.GetState().WriteStates[target.Schema.Id].GetMode() == writestate.Fenced
+}
+
+// checkFenceIsKnown returns a retryable error if fence, from the logs of target, shows a retirement that is later than stored.
+// So it does for a demotion, whose fence may have replaced that of a retirement.
+func checkFenceIsKnown(target *Collection, stored *metapb.WriteState, fence record.Fence) error {
+	if fence.Epoch <= stored.GetEpoch() {
+		return nil
+	}
+	if mode := writestate.RecoverFromFence(stored, fence).Mode; mode != stored.GetMode() && (mode == writestate.Retired || mode == writestate.Standby) {
+		return apierror.New(codes.Unavailable, "the logs of collection %q have the mode %q, which this gateway has not read from the meta nodes yet",
+			target.Schema.Name, writestate.FormatMode(mode))
+	}
+	return nil
 }
 
 // NewRetiredError returns the error of a read that only the successor of target can answer.

@@ -82,13 +82,14 @@ func (r *Reader) RouteRead(ctx context.Context, request Request) (*ReadRoute, er
 	if err != nil {
 		return nil, err
 	}
+	mayMissRetirement := r.Collections.MayMissRetirement(target)
 	if err := cmp.Or(r.Collections.CheckNotRetired(name, target, expectedID != ""), ValidateConsistency(request.GetConsistency())); err != nil {
 		return nil, err
 	}
 	schema := target.Schema
 	route := &ReadRoute{
 		Collection: target, tokenPositions: make([]uint64, schema.ShardCount),
-		isStrong: request.GetConsistency() == ConsistencyStrong || time.Now().Before(r.strongReadDeadline),
+		isStrong: request.GetConsistency() == ConsistencyStrong || mayMissRetirement || time.Now().Before(r.strongReadDeadline),
 	}
 	for index, text := range request.GetPositions() {
 		collectionID, err := route.addToken(text)

@@ -126,8 +126,10 @@ func (a *administrator) setWriteState(ctx context.Context, request *veclogv1.Set
 	})
 	var stored *metapb.WriteState
 	if err == nil {
-		// A gateway with an older catalog only chooses a less accurate error, or splits a write at the fence.
-		a.syncGateways(ctx, a.Catalog.GetState())
+		// A gateway with an older catalog only chooses a less accurate error, or splits a write at the fence. For a move, commitFence syncs them.
+		if state := a.Catalog.GetState(); !state.IsFencedForMove(state.WriteStates[target.Schema.Id]) {
+			a.syncGateways(ctx, state)
+		}
 		stored, err = a.commitFences(ctx, epoch)
 	}
 	if err == nil && request.SwitchAlias != "" {
@@ -175,6 +177,12 @@ func (a *administrator) commitFences(ctx context.Context, epoch uint64) (stored 
 func (a *administrator) commitFence(ctx context.Context, target *backend.Collection, stored *metapb.WriteState) error {
 	if !stored.IsPending {
 		return nil
+	}
+	if a.Catalog.GetState().IsFencedForMove(stored) {
+		// Only a completed fence allows the retirement, which no gateway may miss (CollectionCache.MayMissRetirement).
+		if err := (&aliasPublisher{administrator: a}).publishAliases(ctx); err != nil {
+			return err
+		}
 	}
 	if stored.Mode == writestate.Fenced {
 		if err := wait.Sleep(ctx, fenceDrainTime); err != nil {
