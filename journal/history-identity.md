@@ -20,7 +20,8 @@ We wanted one identity, and needed three, because the metadata, the logs and the
 | Comparison | Was | Is |
 |---|---|---|
 | A log node's copy against the meta nodes (`historyGuard`) | Revision | Every request also reads the node's marker |
-| A gateway's or flush node's confirmation of a Raft term | Generation | A log node that misses its marker confirms nothing |
+| A gateway's or flush node's confirmation of a Raft term | Generation | Also [the marker of each log node that answers](bugs/lagging-log-node-confirms-old-meta.md) |
+| A gateway's alias lease and process lease | Revision | A log node that misses its marker [renews neither](bugs/alias-lease-of-old-meta-disk.md) |
 | `declare-lost`: served metadata and meta disks against the copies | Revision | Also the marker |
 | `declare-lost`: the copy to rebuild from | Highest revision | The one that lacks no other's changes of collections; otherwise it refuses |
 | The store's catalog against the metadata | Revision | Also: each listed collection is known or has a tombstone |

@@ -291,6 +291,8 @@ The [journal](../README.md) has the design decisions.
 | [meta-election-without-longest-log](meta-election-without-longest-log.md) | Meta nodes elected a leader without a committed entry | Fixed |
 | [meta-only-voter-copy](meta-only-voter-copy.md) | A disk of an only meta voter split the metadata | Fixed |
 | [old-meta-disk-deletes-segments](old-meta-disk-deletes-segments.md) | With an old meta disk, a flush node deleted the only copies of flushed rows | Fixed |
+| [alias-lease-of-old-meta-disk](alias-lease-of-old-meta-disk.md) | Log nodes granted leases for the catalog of an old meta disk | Fixed |
+| [lagging-log-node-confirms-old-meta](lagging-log-node-confirms-old-meta.md) | One lagging log node confirmed an old meta disk | Fixed |
 | [old-meta-disk-overwrites-copies](old-meta-disk-overwrites-copies.md) | An old meta disk overwrote the log nodes' copies of the catalog | Fixed |
 | [abandoned-seal-replaces-rows](abandoned-seal-replaces-rows.md) | A seal of an abandoned history replaced newly acknowledged rows | Fixed |
 | [mirror-skips-after-rollback](mirror-skips-after-rollback.md) | A mirror skipped rows after a rollback of either cluster | Fixed |
@@ -404,6 +406,7 @@ The [journal](../README.md) has the design decisions.
 | [write-state-changed-late](write-state-changed-late.md) | A switch, a recovery or a late call left two writable copies, or none | Fixed |
 | [switch-without-flush](switch-without-flush.md) | A switch lost rows that a flush had confirmed | Fixed |
 | [write-repeated-across-switch](write-repeated-across-switch.md) | A resent or late write applied again across a switch | Open between clusters and after a purge |
+| [partitioned-gateway-reads-retired](partitioned-gateway-reads-retired.md) | A gateway without meta nodes served a retired collection | Fixed |
 | [retired-collection-answers](retired-collection-answers.md) | A retired collection answered as if it were current | Fixed |
 | [standby-with-other-settings](standby-with-other-settings.md) | A standby had another metric or outdated indexes | Fixed |
 | [switch-strands-writes](switch-strands-writes.md) | Writes stayed refused after a switch, and nothing reported a stopped mirror | Fixed |

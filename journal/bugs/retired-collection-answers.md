@@ -8,7 +8,7 @@
 
 **Fix.** A switch moves all aliases of its source, and refuses a new alias if the source has any. A retired collection refuses reads through an alias. Its change feed delivers the last changes and then fails. The mirror reads without `expected_id`, checks the collection of each page, and continues with the successor.
 
-The collection's own name still reads its last rows, for a comparison or an export, unless the collection had no alias and moved to another cluster. A gateway that is cut off from the meta nodes during a move between clusters learns of the retirement only afterwards.
+The collection's own name still reads its last rows, for a comparison or an export, unless the collection had no alias and moved to another cluster. A gateway that is cut off from the meta nodes [learns of the retirement from the logs](partitioned-gateway-reads-retired.md).
 
 **Cost.** A scan that a switch interrupts must start again. A source can have at most 48 aliases during a switch.
 
