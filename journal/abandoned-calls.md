@@ -50,7 +50,7 @@ A Go write must look at the contexts of the running calls. Single-row calls are 
 | Stop all expiry while the object store is stalled | The table grows while writes are still admitted, and then refuses them early |
 | **Entries do not age while a shard of the collection refuses inserts or has no leader** | Chosen. A table that is half full and growing ages normally, so an overload cannot fill it |
 
-The log cannot see an outage of the query nodes. There the gateway probes the rows' shards after a failed read, which renews their entries.
+The log cannot see an outage of the query nodes. There the gateway probes the rows' shards after a failed read, which renews their entries. [Later](bugs/log-outage-forgets-request-id.md), a failed binding and a paused replica were added.
 
 A resend that never reaches the log still prolongs nothing: its gateway is down, is cut off, or refuses it for its own memory. Only `retry_age_ms` protects such a call.
 
@@ -69,7 +69,7 @@ The first version gave a record 1 s. On a link of 8 kB/s a request takes 14 s, a
 
 - After a failed delete by filter, the client's next insert or update needs every log group of the collection.
 - A write with a request ID stores a 24-byte parent in each shard, and takes one more commit while its client has an unfenced write. It now holds back the lowest pending sequence, as in Python it always did.
-- A Python call with a request ID and N requests makes about log2(N) lookups first, and up to as many small writes every 10 s and at its end.
+- A Python call with a request ID and N requests makes up to 2 log2(N) lookups first, and up to as many small writes every 10 s and at its end.
 - A request that succeeded after an earlier, failing one of the same Python call is not in the record. It can be forgotten up to one `timeout` before the 5 minutes end.
 
 Plain writes showed no cost beyond the noise of a loaded machine. These are three alternating runs of `veclog bench peak --duration 8s --rows-per-s 8000 --single-row-fraction 1 --searches-per-s 0`:

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -119,7 +121,18 @@ func TestUnconfirmedBindingRefusesEveryRow(t *testing.T) {
 	}})
 	_, err := gateway.client.Insert(t.Context(), request)
 	require.Equal(t, backend.ListIndexes(20), requireErrorDetail(t, err, codes.Unavailable).RefusedRows)
-	require.Len(t, gateway.getHeaders(), 1)
+
+	// Probes without rows follow the binding. They have the identity of the write, and so renew an earlier attempt's outcome.
+	require.Eventually(t, func() bool { return len(gateway.getHeaders()) == 2 }, time.Minute, time.Millisecond)
+	gateway.mutex.Lock()
+	storedRows := slices.Concat(slices.Collect(maps.Values(gateway.logs))...)
+	gateway.mutex.Unlock()
+	require.Empty(t, storedRows)
+	gateway.setFaults(fakeFaults{})
+	_, err = gateway.client.Insert(t.Context(), request)
+	require.NoError(t, err)
+	headers := gateway.getHeaders()
+	require.Equal(t, headers[2:], headers[:2])
 }
 
 func TestWriteThatCommitsAfterAFreezeIsNotAcknowledged(t *testing.T) {

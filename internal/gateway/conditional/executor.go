@@ -141,11 +141,17 @@ func (x *execution) findRecordedOutcome(ctx context.Context, parts []*part) (Out
 	return buildOutcome(parts), nil
 }
 
-// renewRecordedOutcome follows a read that has failed with readErr. The caller resends a write with a request_id until it succeeds,
+// RenewRecordedOutcome renews the outcome of an earlier attempt of request, after err has ended this one before its rows' shards.
+func (e *Executor) RenewRecordedOutcome(target *backend.Collection, request *Request, header record.WriteHeader, ageTime clock.Instant, err error) {
+	x := &execution{Executor: e, target: target, request: request, header: header, ageTime: ageTime}
+	x.renewRecordedOutcome(splitRows(request.Rows, target.Schema.ShardCount), err)
+}
+
+// renewRecordedOutcome follows a step that has failed with err. The caller resends a write with a request_id until it succeeds,
 // and the shards forget its outcome unless those attempts reach them. The probes run in the background, because the failure
 // may be the end of the caller's deadline.
-func (x *execution) renewRecordedOutcome(parts []*part, readErr error) {
-	if x.header.Sequence != 0 || apierror.Convert(readErr).Code == codes.InvalidArgument {
+func (x *execution) renewRecordedOutcome(parts []*part, err error) {
+	if x.header.Sequence != 0 || apierror.Convert(err).Code == codes.InvalidArgument {
 		return
 	}
 	for _, p := range parts {

@@ -157,7 +157,13 @@ func (w *Writer) writeUnconditionally(ctx context.Context, target *backend.Colle
 // sendControlWrites commits what must precede the rows of a write with a request_id.
 func (w *Writer) sendControlWrites(ctx context.Context, prepared *preparedWrite) error {
 	target, attempt := prepared.target, &prepared.attempt
-	if err := w.identities.BindRequestID(ctx, target, attempt, prepared.writes[0].WriteHeader, !prepared.rows[0].Deleted); err != nil {
+	first := &prepared.writes[0]
+	if err := w.identities.BindRequestID(ctx, target, attempt, first.WriteHeader, !prepared.rows[0].Deleted); err != nil {
+		if apierror.Convert(err).IsRetryable() {
+			// The rows' shards can be on nodes that do not see the outage of the binding's shard, and age their entries.
+			request := &conditional.Request{Rows: prepared.rows, Parent: attempt.GetParent()}
+			w.executor.RenewRecordedOutcome(target, request, first.WriteHeader, first.AgeTime, err)
+		}
 		return err
 	}
 	return w.identities.FenceShards(ctx, target, attempt, prepared.writes)
