@@ -4,6 +4,6 @@
 
 **Cause.** A write [waits for the workers of interrupted calls](../abandoned-calls.md#one-rule-for-clients), and that wait had no deadline. The workers were blocked on a lock of grpcio that the exception had leaked.
 
-**Fix.** The wait ends at the call's deadline, with a retryable `UnavailableError` that lists every row as refused. It costs nothing.
+**Fix.** The wait ends at the call's deadline, with a retryable `UnavailableError` that lists every row as refused. The [leaked lock](signal-leaks-grpc-lock.md) is still open.
 
 **Test.** `test_write_behind_a_blocked_worker_of_an_interrupted_call_ends_at_its_timeout`.

@@ -10,7 +10,9 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 from typing import Any
+from unittest import mock
 
 import grpc
 import pytest
@@ -20,6 +22,7 @@ from test_retries import DENIED, NOT_FOUND, REPLY_LOST, SUCCESS, Failure, connec
 import veclog
 from veclog import veclog_pb2 as api
 from veclog._scheduler import run_coroutine
+from veclog._ticket import EXPIRED_AGE_MS
 
 Write = Callable[[veclog.Client, str], object]
 WRITES: dict[str, Write] = {
@@ -503,3 +506,54 @@ def test_write_behind_a_blocked_worker_of_an_interrupted_call_ends_at_its_timeou
             client.delete("photos", ["a"])
         is_finished.set()
     assert raised.value.retryable and raised.value.refused_rows == [0]
+
+
+def test_failing_resend_renews_the_requests_of_an_earlier_call() -> None:
+    used_ids = {"upload", "upload/rows-from-1000", "upload/rows-from-5000"}
+    ages_by_id: dict[str, int] = {}
+
+    def handle_update(encoded: bytes, context: grpc.ServicerContext) -> bytes:
+        request = api.UpdateRequest.FromString(encoded)
+        ages_by_id[request.request_id] = request.write_ticket.retry_age_ms
+        return set_failure(
+            context, REPLY_LOST._replace(detail=api.ErrorDetail(retryable=True), retry_delay=timedelta(1))
+        )
+
+    def handle_delete(encoded: bytes, context: grpc.ServicerContext) -> bytes:
+        if api.DeleteRequest.FromString(encoded).request_id in used_ids:
+            context.abort(grpc.StatusCode.INVALID_ARGUMENT, "request_id: value was already used")
+        return set_failure(context, Failure(grpc.StatusCode.FAILED_PRECONDITION))
+
+    with (
+        mock.patch("veclog._call_progress._MIN_RECORD_TIMEOUT_SECONDS", TIMEOUT_SECONDS),
+        connect_to_gateway(Update=handle_update, Delete=handle_delete) as client,
+        pytest.raises(veclog.UnavailableError),
+    ):
+        client.update("photos", map(str, range(9000)), {"a": 1}, request_id="upload")
+    assert ages_by_id.pop("upload") < EXPIRED_AGE_MS
+    assert ages_by_id == dict.fromkeys(used_ids - {"upload"}, EXPIRED_AGE_MS)
+
+
+def insert_with_forgotten_requests(client: veclog.Client, name: str, forgotten_indexes: set[int]) -> None:
+    """Insert the keys 0 to 2999 in three requests. For the cluster, a new ID equals one that it has forgotten."""
+    with mock.patch(
+        "veclog._writer._derive_request_id", lambda _, start: f"{start}-{start // 1000 in forgotten_indexes}"
+    ):
+        client.insert(name, list(map(str, range(3000))), [[1, 0]] * 3000, [{"a": 1}] * 3000, request_id="upload")
+
+
+def test_resend_of_a_long_call_finds_its_record_after_a_switch(
+    cluster: Cluster, client: veclog.Client, collection: str
+) -> None:
+    alias, target = f"{collection}-live", f"{collection}-new"
+    assert cluster.run_command("collection", "tombstone-retention", collection, "1h").returncode == 0
+    client.set_alias(alias, collection)
+    insert_with_forgotten_requests(client, alias, set())
+    client.delete(alias, ["0"])
+    switch = cluster.run_command("mirror", alias, target, "--switch-alias", alias)
+    assert switch.returncode == 0, switch.stderr
+    for _ in range(2):
+        insert_with_forgotten_requests(client, alias, {0})
+    revived_keys = client.get(alias, ["0"], consistency="strong").keys
+    client.delete_alias(alias)
+    assert revived_keys == []

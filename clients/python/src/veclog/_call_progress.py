@@ -5,7 +5,7 @@ running. A resend could not tell such a request from one that was never sent. So
 leading requests are durable, and renews that record until it ends. A resend only looks those requests up.
 
 The cluster stores nothing of a request ID but its use. A count is therefore a set of IDs, one for each prefix of its
-binary digits: 13 is recorded as 8, 12 and 13. A resend finds the highest count with one lookup for each digit.
+binary digits: 13 is recorded as 8, 12 and 13. A resend finds the highest count by looking up each digit.
 """
 
 import contextlib
@@ -47,7 +47,7 @@ class CallProgress:
         self._durable_count = 0
         self._later_indexes: set[int] = set()
         self._next_record_time = time.monotonic() + _RECORD_INTERVAL_SECONDS
-        self._record_timeout = _MIN_RECORD_TIMEOUT_SECONDS
+        self.record_timeout = _MIN_RECORD_TIMEOUT_SECONDS
 
     async def fetch_durable_count(self, request_count: int, deadline: float) -> int:
         """Return the number of leading requests that an earlier call has made durable. It must precede add_request."""
@@ -60,7 +60,7 @@ class CallProgress:
     async def add_request(self, index: int, duration_seconds: float) -> None:
         """Note that a request is durable, and write the record if that is due."""
         with self._lock:
-            self._record_timeout = max(self._record_timeout, 2 * duration_seconds)
+            self.record_timeout = max(self.record_timeout, 2 * duration_seconds)
             self._later_indexes.add(index)
             while self._durable_count in self._later_indexes:
                 self._later_indexes.remove(self._durable_count)
@@ -78,13 +78,13 @@ class CallProgress:
             if count >> digit & 1:
                 # The gateway commits the ID before it reads the key, so even most failures record it.
                 with contextlib.suppress(VeclogError):
-                    deadline = time.monotonic() + self._record_timeout
-                    await self._send_marker(count >> digit << digit, "record", 0, deadline)
+                    deadline = time.monotonic() + self.record_timeout
+                    await self._send_marker(self._derive_record_id(count >> digit << digit), "record", 0, deadline)
 
-    async def _is_recorded(self, count: int, deadline: float) -> bool:
-        """Reuse the ID of count for another request, which is too old to record it."""
+    async def is_request_id_used(self, request_id: str, deadline: float) -> bool:
+        """Reuse request_id for another request, which is too old to record it. This needs no query node."""
         try:
-            await self._send_marker(count, "lookup", EXPIRED_AGE_MS, deadline)
+            await self._send_marker(request_id, "lookup", EXPIRED_AGE_MS, deadline)
         except VeclogError as error:
             if isinstance(error, InvalidArgumentError) and error.message.startswith("request_id:"):
                 return True
@@ -92,12 +92,28 @@ class CallProgress:
                 raise
         return False
 
-    async def _send_marker(self, count: int, key: str, age_ms: int, deadline: float) -> None:
+    async def _is_recorded(self, count: int, deadline: float) -> bool:
+        record_id = self._derive_record_id(count)
+        if await self.is_request_id_used(record_id, deadline):
+            return True
+        # After a switch, the collection's predecessors answer only for an equal request.
+        try:
+            await self._send_marker(record_id, "record", EXPIRED_AGE_MS, deadline)
+        except VeclogError as error:
+            if error.code != grpc.StatusCode.FAILED_PRECONDITION:
+                raise
+            return False
+        return True
+
+    def _derive_record_id(self, count: int) -> str:
+        return f"{self._call_name}/durable-{count}"
+
+    async def _send_marker(self, request_id: str, key: str, age_ms: int, deadline: float) -> None:
         """Send a delete that skips its only row."""
         request = api.DeleteRequest(
             collection=self._collection,
             expected_id=self._collection_id,
-            request_id=f"{self._call_name}/durable-{count}",
+            request_id=request_id,
             keys=[key],
             condition="false",
         )

@@ -197,12 +197,38 @@ class Writer:
             else:
                 await self._transport.scheduler.run_concurrently(function, starts, _CONCURRENT_REQUEST_COUNT)
 
+        async def renew_requests(collection_id: str, progress: CallProgress, starts: list[int]) -> None:
+            """Keep the outcomes of the requests at starts that an earlier call has sent, but has not recorded."""
+            used_starts, unused_count = [], 0
+            with contextlib.suppress(VeclogError):
+                for start in starts:
+                    lookup_deadline = time.monotonic() + progress.record_timeout
+                    if await progress.is_request_id_used(_derive_request_id(request_id, start), lookup_deadline):
+                        used_starts.append(start)
+                    else:
+                        unused_count += 1
+                    # A call starts its requests in order, and each of its workers can leave one gap.
+                    if unused_count == _CONCURRENT_REQUEST_COUNT:
+                        break
+
+            async def renew_request(start: int) -> None:
+                rows = slice(start, min(start + rows_per_request, len(keys)))
+                with contextlib.suppress(VeclogError):
+                    convert = functools.partial(convert_rows, collection_id, rows)
+                    request, encoded_fields = await self._transport.scheduler.run_conversion(convert, is_large=True)
+                    await self._look_up_outcome(request, encoded_fields, rows, outcome, progress.record_timeout)
+
+            await self._transport.scheduler.run_concurrently(renew_request, used_starts, _CONCURRENT_REQUEST_COUNT)
+
         async def write_identified_batches(collection_id: str, starts: range) -> None:
             progress = CallProgress(self._transport, self._tickets, collection, collection_id, request_id, keys)
             durable_count = await progress.fetch_durable_count(len(starts), deadline)
+            unsent_starts: list[int] = []
 
             async def write_and_record(start: int) -> None:
                 index, start_time = start // rows_per_request, time.monotonic()
+                if errors and index >= durable_count:
+                    unsent_starts.append(start)
                 await write_batch(collection_id, start, is_durable=index < durable_count)
                 if outcome.is_acknowledged(slice(start, start + rows_per_request)):
                     await progress.add_request(index, time.monotonic() - start_time)
@@ -228,6 +254,8 @@ class Writer:
             # The requests with an unknown outcome come next, because the cluster must still remember them.
             await run_batches(write_and_record, starts[first_index + 1 :])
             await run_batches(write_and_record, starts[:first_index])
+            if errors and errors[0].retryable:
+                await renew_requests(collection_id, progress, sorted(unsent_starts))
             await progress.write_record()
 
         async def write_batches(collection_id: str) -> None:
