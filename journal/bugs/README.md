@@ -502,3 +502,11 @@ The [journal](../README.md) has the design decisions.
 | [http-refusals-lower-goodput](http-refusals-lower-goodput.md) | Refused HTTP inserts lower a gateway's goodput | Open |
 | [many-collections-restart-slowly](many-collections-restart-slowly.md) | Calls fail for seconds after a restart with 1,000 collections | Open |
 | [recall-of-slightly-short-rows](recall-of-slightly-short-rows.md) | The index misses a few rows that are slightly short, or near the mean direction | Open |
+| [producer-refused-after-failover](producer-refused-after-failover.md) | Writes with a request ID failed after a failover to an older cluster | Fixed |
+| [write-waits-for-blocked-worker](write-waits-for-blocked-worker.md) | A Python write waited forever for the worker of an interrupted call | Fixed |
+| [log-outage-forgets-request-id](log-outage-forgets-request-id.md) | A log outage let a request ID expire | Fixed |
+| [failing-resend-renews-one-request](failing-resend-renews-one-request.md) | A failing resend of a large Python call renewed only its first request | Fixed |
+| [switch-loses-call-progress](switch-loses-call-progress.md) | A switch lost the progress record of a long Python call | Fixed |
+| [slow-resend-expires-last-request](slow-resend-expires-last-request.md) | A slow resend of a Python call makes the next one fail | Open |
+| [nested-cancellation-is-not-fenced](nested-cancellation-is-not-fenced.md) | A canceled write in four task groups can undo a later one | Open |
+| [signal-leaks-grpc-lock](signal-leaks-grpc-lock.md) | An exception from a signal handler can leave a Python client unusable | Open |
