@@ -49,7 +49,7 @@ def main():
         try:
             response = call_method(client, collection, **json.loads(line))
         except veclog.VeclogError as error:
-            response = {name: value for name, value in vars(error).items() if name != "new_ticket"}
+            response = {name: value for name, value in vars(error).items() if name not in ("new_ticket", "code")}
         print(json.dumps(response), flush=True)
     try:
         client.close()
