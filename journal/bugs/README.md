@@ -510,3 +510,4 @@ The [journal](../README.md) has the design decisions.
 | [slow-resend-expires-last-request](slow-resend-expires-last-request.md) | A slow resend of a Python call makes the next one fail | Open |
 | [nested-cancellation-is-not-fenced](nested-cancellation-is-not-fenced.md) | A canceled write in four task groups can undo a later one | Open |
 | [signal-leaks-grpc-lock](signal-leaks-grpc-lock.md) | An exception from a signal handler can leave a Python client unusable | Open |
+| [mirror-settings-of-a-dropped-source](mirror-settings-of-a-dropped-source.md) | A mirror named the wrong cause if its source was dropped while it copied settings | Fixed |

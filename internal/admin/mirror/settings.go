@@ -11,6 +11,17 @@ import (
 func (s *session) copySettings(ctx context.Context) (isReady bool, _ error) {
 	s.settingsMutex.Lock()
 	defer s.settingsMutex.Unlock()
+	isReady, err := s.copySettingsLocked(ctx)
+	if errors.Is(err, client.ErrNotFound) {
+		// The source may have been dropped or switched since its description.
+		if _, sourceErr := s.describeSource(ctx); sourceErr != nil {
+			return false, sourceErr
+		}
+	}
+	return isReady, err
+}
+
+func (s *session) copySettingsLocked(ctx context.Context) (isReady bool, _ error) {
 	source, err := s.describeSource(ctx)
 	if err != nil {
 		return false, err
