@@ -14,14 +14,21 @@ import (
 
 func TestEmptyKeyPrefixReplacesNoRow(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Config{})
+	cluster, directory := harness.StartCluster(t, devcluster.Config{}), t.TempDir()
 	cluster.CreateCollection(client.Collection{Name: "photos", Dimension: 1, ShardCount: 1})
 	importRow := func(name, line string) error {
-		path := filepath.Join(t.TempDir(), name)
+		path := filepath.Join(directory, name)
 		require.NoError(t, os.WriteFile(path, []byte(line), 0o600))
 		_, err := cluster.RunCommand("import", "photos", path, "--key-prefix", "")
 		return err
 	}
 	require.NoError(t, importRow("first.jsonl", `{"vector": [1]}`))
 	require.ErrorContains(t, importRow("second.jsonl", `{"vector": [2]}`), "already has another row")
+	// Each command has an empty cache directory, so the cluster alone knows this path.
+	require.ErrorContains(t, importRow("first.jsonl", `{"vector": [2]}`), "has received this input before")
+	rows := scanRowsByKey(t, cluster.Client, "photos")
+	require.Len(t, rows, 1)
+	for _, row := range rows {
+		require.Equal(t, []float32{1}, row.Vector)
+	}
 }

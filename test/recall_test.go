@@ -26,11 +26,17 @@ func (c *syntheticCollection) measureNearestRecall(query client.Query, queryCoun
 		query.Vector = buildVector(c.generator.FillQuery, index)
 		result := c.runSearch(query)
 		require.Len(c.t, result.Hits, query.TopK)
-		for _, neighbor := range c.searchExactly(client.Query{Vector: query.Vector, Filter: query.Filter, TopK: nearestCount}) {
-			hitIndex := slices.IndexFunc(result.Hits, func(hit client.Hit) bool { return hit.Key == neighbor.Key })
-			require.False(c.t, result.Exact && hitIndex < 0, "an exact answer lacks %v", neighbor)
-			if hitIndex >= 0 {
-				require.Equal(c.t, neighbor.Distance, result.Hits[hitIndex].Distance)
+		expected := c.searchExactly(client.Query{Vector: query.Vector, Filter: query.Filter, TopK: max(query.TopK, nearestCount)})
+		for _, hit := range result.Hits {
+			if neighborIndex := slices.IndexFunc(expected, func(neighbor client.Hit) bool { return neighbor.Key == hit.Key }); neighborIndex >= 0 {
+				require.Equal(c.t, expected[neighborIndex].Distance, hit.Distance)
+			} else {
+				require.False(c.t, result.Exact, "the exact search lacks hit %v", hit)
+				require.GreaterOrEqual(c.t, hit.Distance, expected[len(expected)-1].Distance)
+			}
+		}
+		for _, neighbor := range expected[:nearestCount] {
+			if slices.ContainsFunc(result.Hits, func(hit client.Hit) bool { return hit.Key == neighbor.Key }) {
 				foundCount++
 			}
 		}

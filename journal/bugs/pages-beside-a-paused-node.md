@@ -25,3 +25,6 @@ Only a [page token](pages-across-index-changes.md) keeps such pages apart.
 
 **A later run.** Before these fixes, one page of 54,415 had changed beside single pauses, and was not traced. After them, none of 12,668 changed on three query nodes beside 63 pauses and 6 kills. 1,188 of those pages had a `contains` filter that needs prefiltering.
 That run is too short to exclude the earlier rate.
+
+**One unexplained failure.** At a load average of about 300 on 32 cores, `TestPagesRepeatNoHitWhileNodesOfAGroupOfThreeArePaused` once found that two pages lacked a hit of a separate search with `target_recall` 0.5. No hit was repeated, and the gateway had not changed the effort. Eight further runs passed.
+The split above would explain it, but that was not traced.
