@@ -48,6 +48,17 @@ func getReadMemory(ctx context.Context) *readMemory {
 	return memory
 }
 
+// serveRead is runWithinBudget with the budget of n, and counts the refusals.
+func serveRead[Request, Response any](
+	ctx context.Context, n *queryNode, request Request, read func(context.Context, Request) (*Response, error),
+) (*Response, error) {
+	response, err := runWithinBudget(ctx, &n.memory.reads, request, read)
+	if errors.Is(err, errReadMemoryExhausted) {
+		n.metrics.refusedReads.Inc()
+	}
+	return response, err
+}
+
 // runWithinBudget calls read with a context for getReadMemory. A refused charge cancels that context, which ends the read wherever it
 // is. A canceled filter rejects rows, so the read's result is then discarded even if it has no error.
 func runWithinBudget[Request, Response any](

@@ -69,7 +69,7 @@ type rowScan struct {
 
 // Scan implements querypb.QueryServer.
 func (n *queryNode) Scan(ctx context.Context, request *querypb.ScanRequest) (*querypb.ScanResponse, error) {
-	return runWithinBudget(ctx, &n.memory.reads, request, n.answerScan)
+	return serveRead(ctx, n, request, n.answerScan)
 }
 
 func (n *queryNode) answerScan(ctx context.Context, request *querypb.ScanRequest) (*querypb.ScanResponse, error) {

@@ -56,7 +56,7 @@ func (n *queryNode) finishRead() { n.pendingReadCount.Add(-1) }
 
 // Search implements querypb.QueryServer.
 func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) (*querypb.SearchResponse, error) {
-	return runWithinBudget(ctx, &n.memory.reads, request, n.answerSearch)
+	return serveRead(ctx, n, request, n.answerSearch)
 }
 
 func (n *queryNode) answerSearch(ctx context.Context, request *querypb.SearchRequest) (*querypb.SearchResponse, error) {
@@ -230,7 +230,7 @@ func setRowVector(row *querypb.Row, stored []byte, vectorType vectortype.Type) {
 
 // Count implements querypb.QueryServer.
 func (n *queryNode) Count(ctx context.Context, request *querypb.CountRequest) (*querypb.CountResponse, error) {
-	return runWithinBudget(ctx, &n.memory.reads, request, n.answerCount)
+	return serveRead(ctx, n, request, n.answerCount)
 }
 
 func (n *queryNode) answerCount(ctx context.Context, request *querypb.CountRequest) (*querypb.CountResponse, error) {

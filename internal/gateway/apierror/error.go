@@ -42,6 +42,8 @@ type Error struct {
 	IsFenceMissing           bool
 	// IsWriteFenced means that a write fence has definitely refused every row that is not acknowledged. It is not sent.
 	IsWriteFenced bool
+	// IsQueryNodeFull means that concurrent reads have reached a limit on every replica of a shard. It is not sent.
+	IsQueryNodeFull bool
 }
 
 // New returns an error with a formatted message.

@@ -317,6 +317,7 @@ func newRefusal(nodeName string, cause *status.Status) error {
 	if cause.Code() == codes.FailedPrecondition {
 		refusal.RetryDelay = costlyRetryDelay
 	}
+	refusal.IsQueryNodeFull = cause.Code() == codes.ResourceExhausted
 	return refusal
 }
 

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -19,8 +21,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 )
 
-// maxBatchConcurrency is enough searches for a query node to use all its cores and to share its scans.
-const maxBatchConcurrency = 64
+const (
+	// maxBatchConcurrency is enough searches for a query node to use all its cores and to share its scans.
+	maxBatchConcurrency = 64
+	// Each further round of a batch divides its concurrency by batchConcurrencyDivisor.
+	batchConcurrencyDivisor = 4
+	// batchRoundDelay lets other query nodes release the memory of the calls that a refusal has canceled.
+	batchRoundDelay = 20 * time.Millisecond
+)
 
 // searchBatch runs all searches with one route, so none can reach another collection, even if an alias is switched.
 func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchRequest) (*encode.Batch, error) {
@@ -35,34 +43,66 @@ func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchR
 	}
 	results, positions := make([]*encode.Rows, len(request.Searches)), make([]string, len(request.Searches))
 	reservations := admission.GetReservation(ctx).Split(len(request.Searches))
-	var startedCount, responseSize atomic.Int64
-	workers, workerContext := errgroup.WithContext(ctx)
-	runSearches := func() (err error) {
-		for index := int(startedCount.Add(1)) - 1; index < len(results); index = int(startedCount.Add(1)) - 1 {
-			search := searches[index]
-			search.isInBatch = true
-			gate := getSearchGate(route, search.SearchRequest, admission.SearchIsInBatch)
-			if results[index], positions[index], err = r.runSearch(reservations[index].Attach(workerContext), route, search, gate); err != nil {
-				return prependSearchIndex(index, err)
-			}
-			if countCandidates(search.SearchRequest) > 0 {
-				// The candidates of all searches together could take most of the gateway's limit.
-				reservations[index].ShrinkPart(admission.RequestOverheadBytes + search.SizeVT() + results[index].GetMemorySize())
-			}
-			if err := encode.CheckResponseSize(int(responseSize.Add(int64(results[index].SizeVT())))); err != nil {
-				return err
-			}
+	var responseSize atomic.Int64
+	err = r.runBatchSearches(ctx, len(searches), concurrency, func(ctx context.Context, index int) (err error) {
+		search, reservation := searches[index], &reservations[index]
+		search.isInBatch = true
+		gate := getSearchGate(route, search.SearchRequest, admission.SearchIsInBatch)
+		if results[index], positions[index], err = r.runSearch(reservation.Attach(ctx), route, search, gate); err != nil {
+			reservation.ShrinkPart(admission.RequestOverheadBytes + search.SizeVT())
+			return prependSearchIndex(index, err)
 		}
-		return nil
-	}
-	for range concurrency {
-		workers.Go(func() error { return r.Panics.Contain(runSearches) })
-	}
-	if err := workers.Wait(); err != nil {
+		if countCandidates(search.SearchRequest) > 0 {
+			// The candidates of all searches together could take most of the gateway's limit.
+			reservation.ShrinkPart(admission.RequestOverheadBytes + search.SizeVT() + results[index].GetMemorySize())
+		}
+		return encode.CheckResponseSize(int(responseSize.Add(int64(results[index].SizeVT()))))
+	})
+	if err != nil {
 		return nil, err
 	}
 	position, err := mergePositions(route, positions)
 	return encode.NewBatch(results, position), err
+}
+
+// runBatchSearches calls runSearch until it has succeeded for each index below searchCount, with up to concurrency workers.
+//
+// The searches of one batch can exhaust a query node's limits by themselves. A worker whose search is refused therefore exits, and the
+// next round has fewer workers. Only the refusal of a search that runs alone fails the batch (journal/bugs/batch-refused-on-idle-node.md).
+func (r *reader) runBatchSearches(ctx context.Context, searchCount, concurrency int, runSearch func(ctx context.Context, index int) error) error {
+	pendingIndexes := make(chan int, searchCount)
+	for index := range searchCount {
+		pendingIndexes <- index
+	}
+	runWorker := func(ctx context.Context) error {
+		for {
+			select {
+			case index := <-pendingIndexes:
+				if err := runSearch(ctx, index); err != nil {
+					if concurrency == 1 || !apierror.Convert(err).IsQueryNodeFull {
+						return err
+					}
+					pendingIndexes <- index
+					return nil
+				}
+			default:
+				return nil
+			}
+		}
+	}
+	for {
+		workers, workerContext := errgroup.WithContext(ctx)
+		for range concurrency {
+			workers.Go(func() error { return r.Panics.Contain(func() error { return runWorker(workerContext) }) })
+		}
+		if err := workers.Wait(); err != nil || len(pendingIndexes) == 0 {
+			return err
+		}
+		concurrency = max(concurrency/batchConcurrencyDivisor, 1)
+		if err := wait.Sleep(ctx, batchRoundDelay); err != nil {
+			return err
+		}
+	}
 }
 
 // routeBatch admits and validates every search before any runs.
