@@ -17,7 +17,7 @@ import (
 
 const (
 	// A search analyzes at most maxAnalyzedRowCount rows that the text index lacks, which takes some tens of milliseconds.
-	maxAnalyzedRowCount = 8192
+	maxAnalyzedRowCount = termindex.MaxToleratedRowCount
 	// Scoring a given row costs, for each term, as much as postingsPerProbe postings of a ranking.
 	postingsPerProbe = 8
 	// testedGroupSize candidates are tested between two updates of the minimum score. A mask tests at most 64 at once.

@@ -154,7 +154,8 @@ func (c *Collection) AwaitsBuild(selector *termquery.Selector, minPositionCount 
 // It is the definition of "not ready for filters". A build that has failed does not count, because waiting would not end it.
 func (c *Collection) LacksTerms(shardIndex uint32, applied uint64) bool {
 	return slices.ContainsFunc(c.getColumns(), func(target *column) bool {
-		return target.key.Kind != termquery.KindWords && target.builds.isActive() && target.hasGaps(shardIndex, applied)
+		return target.key.Kind != termquery.KindWords && target.builds.isActive() &&
+			target.countMissingPositions(shardIndex, applied) > target.getToleratedPositionCount()
 	})
 }
 

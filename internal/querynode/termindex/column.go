@@ -40,6 +40,8 @@ type column struct {
 	isRemoved atomic.Bool
 	// skippedRowCount counts the rows that addRecord has left uncovered since it last requested a build.
 	skippedRowCount atomic.Int64
+	// hasSkippedRows is set once addRecord has left any row uncovered.
+	hasSkippedRows atomic.Bool
 	// extractors holds values of type *termquery.Extractor.
 	extractors sync.Pool
 
@@ -200,11 +202,29 @@ func (c *column) appendRecentSpansLocked(spans []span) []span {
 	return spans
 }
 
-// hasGaps reports whether the column lacks positions of a shard up to applied.
-func (c *column) hasGaps(shardIndex uint32, applied uint64) bool {
+// countMissingPositions returns the number of a shard's positions up to applied that the column lacks.
+func (c *column) countMissingPositions(shardIndex uint32, applied uint64) (positionCount uint64) {
+	if applied == 0 {
+		return 0
+	}
 	c.lock()
 	defer c.unlock()
-	return applied > 0 && len(c.layout.appendGaps(nil, c.appendRecentSpansLocked(nil), shardIndex, applied, applied)) > 0
+	for _, gap := range c.layout.appendGaps(nil, c.appendRecentSpansLocked(nil), shardIndex, applied, applied) {
+		positionCount += gap.End - gap.Start
+	}
+	return positionCount
+}
+
+// MaxToleratedRowCount is the number of rows of all shards that a column may lack while every read of it still succeeds.
+const MaxToleratedRowCount = 8192
+
+// getToleratedPositionCount returns the number of a shard's positions that the column may lack and still count as built.
+// Once addRecord skips rows, gaps recur for as long as writes do, so a caller that waits for no gap at all could wait forever.
+func (c *column) getToleratedPositionCount() uint64 {
+	if !c.hasSkippedRows.Load() {
+		return 0
+	}
+	return MaxToleratedRowCount / uint64(len(c.collection.shards))
 }
 
 // flushMemtables discards a memtable that it cannot store, and leaves the report of the failure to the build that follows.

@@ -89,6 +89,7 @@ func (c *column) addDeferredRowsLocked() {
 // node's memtables are at the memory limit it leaves the rows uncovered. A lookup then evaluates its filter on them, and requests their build.
 func (c *column) addRecord(shardIndex uint32, firstPosition, after uint64, committed record.Record) {
 	if node := c.collection.node; node.memtableByteCount.Load() >= node.MemoryLimit {
+		c.hasSkippedRows.Store(true)
 		// A build for each record would write a file for each.
 		if c.skippedRowCount.Add(int64(committed.RowCount())) >= int64(node.memtableRowCount) {
 			c.skippedRowCount.Store(0)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/search/termquery"
 )
 
@@ -80,4 +81,27 @@ func TestMemtablesOfManyColumnsStayWithinTheMemoryLimit(t *testing.T) {
 	f.collection.maintainColumns(time.Now().Add(time.Second))
 	f.waitUntilIdle()
 	require.Zero(t, f.node.memtableByteCount.Load(), "young memtables are flushed while memory is short")
+}
+
+func TestColumnsCountAsBuiltDespiteFewSkippedRows(t *testing.T) {
+	f := newFixture(t, 1, nil)
+	f.setTextIndex(testTextIndex)
+	f.writeColors(0, 10, "red")
+	f.requireIndexed(colorFilter)
+	f.waitUntilIdle()
+
+	// Other columns fill the memtables, and the builds do not keep up with the writes.
+	f.node.memtableByteCount.Add(f.node.MemoryLimit)
+	defer f.node.memtableByteCount.Add(-f.node.MemoryLimit)
+	f.faults.SetRules(faults.Rule{Point: FaultWriteFile, Action: faults.Hang})
+	defer f.faults.SetRules()
+	const applied = 10 + MaxToleratedRowCount
+	f.writeColors(10, applied, "red")
+	f.lookUp(colorFilter).Release()
+	require.Equal(t, testTextIndex.Id, f.collection.GetBuiltTextIndexID(0, applied))
+	require.False(t, f.collection.LacksTerms(0, applied))
+
+	f.writeColors(applied, applied+1, "red")
+	require.Zero(t, f.collection.GetBuiltTextIndexID(0, applied+1))
+	require.True(t, f.collection.LacksTerms(0, applied+1))
 }

@@ -101,15 +101,15 @@ func (c *Collection) HasLatestTextColumn(indexID uint64, shardIndex uint32, appl
 	return err == nil && c.isColumnBuilt(key, shardIndex, applied)
 }
 
-// isColumnBuilt requests the build of a column that lacks positions of the shard up to applied.
+// isColumnBuilt requests the build of a column that lacks positions of the shard up to applied. See getToleratedPositionCount.
 func (c *Collection) isColumnBuilt(key termquery.Column, shardIndex uint32, applied uint64) bool {
 	target := c.columns.Load().byKey[key]
 	if target == nil {
 		return false
 	}
-	if target.hasGaps(shardIndex, applied) {
+	missingCount := target.countMissingPositions(shardIndex, applied)
+	if missingCount > 0 {
 		target.builds.request()
-		return false
 	}
-	return true
+	return missingCount <= target.getToleratedPositionCount()
 }
