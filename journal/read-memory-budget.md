@@ -20,6 +20,8 @@ Further bursts on a node of 256 MiB with 500,000 rows, one run each: 400 distinc
 ## Cost and limits
 
 A read takes one more context, and one node-wide mutex for each charge. Searches that end within a time slice and have no filter make no charge. The machine was too busy to resolve that cost.
-A burst of costly reads that used to succeed on a node with spare memory is now refused in part.
+A burst of costly reads that used to succeed on a node with spare memory is now refused in part. In one run of an independent test, a node of 1 GiB with a million rows refused about 40% of the hybrid searches, and of those with `top_k` 1000, from 64 concurrent callers; 7578b9bf refused none. A search is charged the whole capacity of its pooled searcher, which an earlier search may have grown.
 
 The budget is not subtracted from the memory of the indexes, so a node whose indexes are full can exceed its limit by the budget. The rankings of keyword searches, the hits of exact scans and a node's waits for changes are not charged; their number is bounded. Idle searchers keep their own limit. No test ran under a cgroup.
+
+An independent model-run test found that [a batch could exhaust the budget by itself](bugs/batch-refused-on-idle-node.md). It also showed that two tests no longer failed without the charge of the facet tables, or if a search released its charge before it waited. Both now do.

@@ -256,7 +256,10 @@ func TestFacetsBeyondTheNodesMemoryAreRefused(t *testing.T) {
 		return status.Code(err)
 	}
 	memory := m.node.memory
-	releaseMemory := fillReadBudget(&memory.reads, memory.reads.limit)
+	// A worker and its batch fit, and the table of the titles does not.
+	releaseMemory := fillReadBudget(&memory.reads, memory.reads.limit-(freeMultiple+1)*(workerByteCount+batchByteCount+16<<10))
+	_, err := m.node.Count(t.Context(), &querypb.CountRequest{Selection: m.selectHeads(testTimeout), Facets: []string{"absent"}, FacetLimit: 5})
+	require.NoError(t, err, "a facet without values fits")
 	require.Equal(t, codes.ResourceExhausted, countTitles(), "other counts hold the memory")
 	releaseMemory()
 	require.Equal(t, codes.OK, countTitles())

@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -33,6 +36,16 @@ func fillReadBudget(budget *readBudget, byteCount int64) (release func()) {
 		addSharedBytes(-byteCount)
 		oversized.release()
 	}
+}
+
+// getChargedSize returns 0 for a nil memory.
+func getChargedSize(memory *readMemory) int64 {
+	if memory == nil {
+		return 0
+	}
+	memory.budget.mutex.Lock()
+	defer memory.budget.mutex.Unlock()
+	return memory.size
 }
 
 func requireEmptyBudget(t *testing.T, budget *readBudget) {
@@ -102,6 +115,7 @@ func TestLookupsOfEveryKindOfReadAreChargedToTheBudget(t *testing.T) {
 	// The compiled filter fits, and its lookup does not.
 	release := fillReadBudget(budget, budget.limit-(freeMultiple+1)*filterSize)
 	require.Equal(t, []codes.Code{codes.ResourceExhausted, codes.ResourceExhausted, codes.ResourceExhausted}, runReads())
+	require.EqualValues(t, 3, testutil.ToFloat64(m.node.metrics.refusedReads))
 	release()
 	require.Equal(t, []codes.Code{codes.OK, codes.OK, codes.OK}, runReads())
 
@@ -119,25 +133,67 @@ func TestRunningSearchesStayWithinTheMemoryLimit(t *testing.T) {
 	m.writeRows(60_000, 0, func(index int) int { return index })
 	m.checkCount("true", m.listMatches("true"))
 	m.waitForLists(true)
-	// One core has the shortest time slices.
-	cores := scheduler.New(1)
-	defer cores.Close()
-	node := &queryNode{dependencies: m.node.dependencies, cores: cores}
+	// Each search needs more than minBufferSize bytes for its limits.MaxTopK hits.
+	const searchCount, minBufferSize = 3, 64 << 10
 	indexes, budget := m.node.getAssignment()[m.schema.Id].indexes, &m.node.memory.reads
-	runSearch := func() error {
-		query := &searchQuery{method: methodLists, output: parseOutputOptions(t.Context(), &querypb.SearchRequest{})}
+	runSearch := func(ctx context.Context, cores *scheduler.Scheduler, share *atomic.Pointer[readMemory]) error {
+		node := &queryNode{dependencies: m.node.dependencies, cores: cores}
+		query := &searchQuery{method: methodLists, output: parseOutputOptions(ctx, &querypb.SearchRequest{})}
 		query.Vector, query.TopK = makeVector(0), limits.MaxTopK
-		_, err := runWithinBudget(t.Context(), budget, query, func(ctx context.Context, query *searchQuery) (*querypb.SearchResponse, error) {
+		_, err := runWithinBudget(ctx, budget, query, func(ctx context.Context, query *searchQuery) (*querypb.SearchResponse, error) {
+			share.Store(getReadMemory(ctx))
 			outcome := node.searchLists(ctx, listSearch{indexes: indexes, shards: []*servedShard{m.getShard(0), m.getShard(1)}, query: query})
 			return outcome.response, outcome.err
 		})
 		return err
 	}
-	require.NoError(t, runSearch())
-	// The buffers of such a search exceed what is left, so it may not keep them while others run.
-	release := fillReadBudget(budget, budget.limit-(freeMultiple+1)*64<<10)
-	require.Equal(t, errReadMemoryExhausted, runSearch())
+
+	// Each search has a scheduler with one core, so it is preempted or has not begun while the test holds that core.
+	ctx, cancel := context.WithCancel(t.Context())
+	var searches sync.WaitGroup
+	var heldCores []*scheduler.Core
+	stopSearches := sync.OnceFunc(func() {
+		cancel()
+		for _, core := range heldCores {
+			core.Release()
+		}
+		searches.Wait()
+	})
+	t.Cleanup(stopSearches)
+	var heldBytes int64
+	for range searchCount {
+		cores, share := scheduler.New(1), new(atomic.Pointer[readMemory])
+		searches.Go(func() {
+			defer cores.Close()
+			for ctx.Err() == nil {
+				_ = runSearch(ctx, cores, share) // The loop only keeps a search running until ctx is canceled.
+			}
+		})
+		m.waitUntil("a preempted search is charged for its buffers", func() bool {
+			job := cores.StartJob(ctx, scheduler.Class{})
+			core, err := job.AcquireCore(ctx)
+			require.NoError(t, err)
+			size := getChargedSize(share.Load())
+			if size < minBufferSize {
+				core.Release()
+				job.Finish()
+				return false
+			}
+			heldCores, heldBytes = append(heldCores, core), heldBytes+size
+			return true
+		})
+	}
+	require.Equal(t, heldBytes, budget.sharedBytes)
+
+	cores := scheduler.New(1)
+	defer cores.Close()
+	runFurtherSearch := func() error { return runSearch(t.Context(), cores, new(atomic.Pointer[readMemory])) }
+	require.NoError(t, runFurtherSearch())
+	// The buffers of a further search exceed what the preempted ones leave, so it may not keep them while others run.
+	release := fillReadBudget(budget, budget.limit-heldBytes-(freeMultiple+1)*minBufferSize)
+	require.Equal(t, errReadMemoryExhausted, runFurtherSearch())
 	release()
-	require.NoError(t, runSearch())
+	stopSearches()
+	require.NoError(t, runFurtherSearch())
 	requireEmptyBudget(t, budget)
 }
