@@ -480,6 +480,8 @@ The [journal](../README.md) has the design decisions.
 | [reinserted-keys-memory](reinserted-keys-memory.md) | Reinserted keys kept the memory of their tombstones | Fixed |
 | [term-memtables-memory](term-memtables-memory.md) | The term memtables of many collections exceeded the memory limit | Fixed |
 | [read-buffers-memory](read-buffers-memory.md) | Waiting counts and running searches exceeded the memory limit | Fixed |
+| [batch-refused-on-idle-node](batch-refused-on-idle-node.md) | One batch search on an idle query node was refused | Fixed |
+| [unready-with-skipped-rows](unready-with-skipped-rows.md) | A query node that restarted under writes stayed unready | Fixed |
 | [feed-waits-memory](feed-waits-memory.md) | Waits for changes exceeded a gateway's memory limit | Fixed |
 | [first-filter-refuses-searches](first-filter-refuses-searches.md) | A first filter, or one on absent attributes, refused other searches | Fixed |
 | [switch-without-terms](switch-without-terms.md) | A switch moved all filters to a target without terms | Fixed |
