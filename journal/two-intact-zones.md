@@ -86,7 +86,7 @@ The script's power loss is a kill without a reboot, which is why the last cell s
 ## The waits that remain
 
 Besides those above, a log node that returns while the meta nodes are down needs [its third voter](bugs/log-unavoidable-waits.md), [even a drained one](bugs/log-readmission-after-drain.md). The remedy is the meta quorum.
-A process that has seen a successor [stays idle](bugs/replaced-log-node-returns.md), because it cannot tell a mistaken successor from one that restarts. These were known issues, and are now limits in the manual.
+A process that has seen a successor [stays idle](bugs/replaced-log-node-returns.md), because it cannot tell a mistaken successor from one that restarts. All three are open bugs, and in the README's known issues.
 
 ## The start of a log node
 

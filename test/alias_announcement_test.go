@@ -9,6 +9,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -123,7 +124,7 @@ func TestAnnouncementOfAKilledGatewayIsWithdrawn(t *testing.T) {
 	require.Len(t, getRows(t, api, "live", "v2"), 1)
 }
 
-func TestAliasFailsRetryablyWhileItsSwitchLacksTheMetaQuorum(t *testing.T) {
+func TestAliasResolvesIfTheMetaQuorumIsLostDuringItsSwitch(t *testing.T) {
 	t.Parallel()
 	c, api, _ := startSwitchedCluster(t)
 	startTime := time.Now()
@@ -141,6 +142,7 @@ func TestAliasFailsRetryablyWhileItsSwitchLacksTheMetaQuorum(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	_, err = api.Count(ctx, "live")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 	requireRetryable(t, err)
 
 	c.StartNodes("meta")

@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -34,7 +35,7 @@ func TestImportWithANewCacheFencesAnInterruptedImportWithoutMetaNodes(t *testing
 	require.Equal(t, []client.Row{newerRow}, repeatImportBeforeLateBatch(t, true, true))
 }
 
-func TestStartingImportNeedsTheMetaQuorum(t *testing.T) {
+func TestStartingImportNeedsNoMetaNodes(t *testing.T) {
 	t.Parallel()
 	cluster, path := startSmallCluster(t), filepath.Join(t.TempDir(), "rows.jsonl")
 	createSmallCollection(t, cluster.Client, "photos", 1)
@@ -42,6 +43,7 @@ func TestStartingImportNeedsTheMetaQuorum(t *testing.T) {
 	cluster.KillNodes("meta")
 	require.Empty(t, getRows(t, cluster.Client, "photos", "a"))
 	_, err := cluster.RunCommand("import", "photos", path, "--timeout", outageImportTimeout)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 	require.ErrorContains(t, err, "meta nodes")
 	require.Empty(t, getRows(t, cluster.Client, "photos", "a"))
 

@@ -19,6 +19,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -292,21 +293,29 @@ func TestTicketIsReplacedAfterAllOfItsNodesRestart(t *testing.T) {
 	newHTTPAPI(t, cluster).requireRejection("/test/delete", `{"keys": ["photo"], "write_ticket": {"value": "AQ=="}, `+fetchExpectedIDField(t, address)+"}", http.StatusBadRequest, "write_ticket.value")
 }
 
-func TestOnlyAWriteWithoutExpectedIDReachesTheSuccessorOfADroppedCollection(t *testing.T) {
+func TestLateHTTPWriteDoesNotReachSuccessorOfDroppedCollection(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
 	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
 	api := newHTTPAPI(t, cluster)
 	identified, anonymous := `{"keys": ["a"], "request_id": "a", `+fetchTicketFields(t, api.address)+"}", `{"keys": ["b"]}`
+	const withoutExpectedID = `"keys": ["c"], "request_id": "c"`
 	api.post("/test/delete", identified, http.StatusOK)
+	api.post("/test/delete", "{"+withoutExpectedID+"}", http.StatusOK)
 	require.NoError(t, cluster.Client.DropCollection(t.Context(), "test"))
 	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
 	insertNewerRow(t, cluster, "a")
 	insertNewerRow(t, cluster, "b")
+	insertNewerRow(t, cluster, "c")
 
 	api.post("/test/delete", identified, http.StatusNotFound)
+	// A request without any identity is a new call.
 	api.post("/test/delete", anonymous, http.StatusOK)
 	require.Equal(t, []string{"b"}, listChangedKeys(t, cluster, "a", "b"))
+
+	postWrite(t, api.address, "delete", withoutExpectedID)
+	changedKeys := listChangedKeys(t, cluster, "c")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, changedKeys) })
 }
 
 func TestRepeatedPurgeSparesTheSuccessor(t *testing.T) {

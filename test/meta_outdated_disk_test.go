@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -116,6 +117,15 @@ func (c metaCluster) startWithoutOtherEndpoints(extraFlags map[string][]string) 
 	extraFlags["meta"] = []string{"--meta-endpoints", c.GetMetaEndpoints()[0]}
 	c.StartNodes("meta-0")
 	delete(extraFlags, "meta")
+}
+
+// An image of the whole machine restores the old --meta-endpoints together with the old disk.
+func TestMachineImageOfAnOnlyVoterServesNoOldMetadata(t *testing.T) {
+	t.Parallel()
+	cluster, extraFlags := rollBackToOnlyVoter(t, false)
+	cluster.startWithoutOtherEndpoints(extraFlags)
+	pairs := cluster.runOperation("meta-0", clientv3.OpGet(probeKey)).Get().Kvs
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Len(t, pairs, 1, "meta-0 answers without the acknowledged value") })
 }
 
 // requireNoServiceWithoutOtherEndpoints gives meta-0 no endpoint to wait for, so that only the mark on its disk can stop it.

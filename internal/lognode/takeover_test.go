@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 )
@@ -260,7 +261,7 @@ func TestRestartOfAReplacedProcessStaysIdleBesideASuccessorWithoutALease(t *test
 
 // Only the idle process has the collection's replica, and its successor was started by mistake.
 // A stopped successor may also be one that restarts, so only the operator can end the wait.
-func TestIdleProcessResumesOnceItsMarkIsDeleted(t *testing.T) {
+func TestIdleProcessResumesAfterAMistakenSuccessorHasStopped(t *testing.T) {
 	c := startTestCluster(t, 1, nil)
 	replaced := c.nodes[0]
 	c.appendWrite(c.createCollection(1, 1), newWrite(0, "first"))
@@ -273,7 +274,8 @@ func TestIdleProcessResumesOnceItsMarkIsDeleted(t *testing.T) {
 	readyContext, cancelReady := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancelReady()
 	err := wait.PollUntil(readyContext, 10*time.Millisecond, func() bool { return c.isReady(replaced) })
-	require.Error(t, err, "the replaced process has taken the name back")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err, "the process with the only replica stays idle") })
+
 	require.NoError(t, os.Remove(filepath.Join(replaced.runtime.DataDirectory, replacedFileName)))
 	c.waitUntilReady(replaced)
 }

@@ -48,7 +48,7 @@ The [journal](../README.md) has the design decisions.
 | [write-tickets](write-tickets.md) | An attempt that outlived the retry table was applied again | Fixed |
 | [late-filter-delete](late-filter-delete.md) | A late attempt of a delete by filter removed newer rows | Fixed |
 | [abandoned-write-fence](abandoned-write-fence.md) | A close or a lowest pending sequence did not reach every shard; a write without a ticket does not wait for an unavailable group | Fixed |
-| [late-write-successor](late-write-successor.md) | A late write without a ticket or ID reaches the successor of a dropped collection | Documented |
+| [late-write-successor](late-write-successor.md) | A late write without a ticket or ID reaches the successor of a dropped collection | Open |
 | [import-producer-fence](import-producer-fence.md) | A batch of a killed import replaced the rows of its successor | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
 | [filter-delete-outcome](filter-delete-outcome.md) | A failed delete by filter denied its deletes | Fixed |
 | [slow-update-starvation](slow-update-starvation.md) | A slow update starved beside inserts of its key | Fixed |
@@ -152,7 +152,7 @@ The [journal](../README.md) has the design decisions.
 | [import-twice-interrupted](import-twice-interrupted.md) | A second interruption forgot unacknowledged rows | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
 | [import-drained-pipe](import-drained-pipe.md) | A checkpoint's check drained a pipe | Fixed |
 | [import-overload-after-disconnection](import-overload-after-disconnection.md) | Overload ended an import after a broken connection | Superseded by [import-resent-written-rows](import-resent-written-rows.md) |
-| [import-late-batch-new-cache](import-late-batch-new-cache.md) | A killed import's late batch reverted rows; since the fix, no import starts without a meta quorum | Documented |
+| [import-late-batch-new-cache](import-late-batch-new-cache.md) | A killed import's late batch reverted rows; since the fix, no import starts without a meta quorum | Open |
 | [import-partial-sample](import-partial-sample.md) | One stored sample key kept a stale checkpoint | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
 | [import-partition-above-success-marker](import-partition-above-success-marker.md) | A `_SUCCESS` marker hid an outer partition | Fixed |
 | [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one file gained an outer partition column | Fixed; for earlier releases by [import-ambiguous-inputs](import-ambiguous-inputs.md) |
@@ -252,7 +252,7 @@ The [journal](../README.md) has the design decisions.
 | [filter-subscript-types](filter-subscript-types.md) | Conversions of a nested subscript matched nothing | Fixed |
 | [filter-deep-rows](filter-deep-rows.md) | One deeply nested row failed interpreted filters | Fixed |
 | [drain-without-room-for-lists](drain-without-room-for-lists.md) | A drain waited forever for lists that no node could build | Fixed |
-| [sequence-reuse](sequence-reuse.md) | A sequence that is reused for other shards is accepted | Documented |
+| [sequence-reuse](sequence-reuse.md) | A sequence that is reused for other shards is accepted | Open |
 | [costly-conditions](costly-conditions.md) | Costly conditions delayed every call of a gateway | Fixed |
 | [invalid-update-partial-write](invalid-update-partial-write.md) | An invalid update wrote some shards | Fixed |
 | [uncounted-write-memory](uncounted-write-memory.md) | Writes held memory that their reservations omitted | Fixed |
@@ -289,7 +289,7 @@ The [journal](../README.md) has the design decisions.
 | [import-underscore-files](import-underscore-files.md) | Import omitted data files whose names start with an underscore | Fixed |
 | [import-writer-metadata](import-writer-metadata.md) | Import ignored the types that Spark and fastparquet record, and read the files of other tools as data | Fixed |
 | [meta-election-without-longest-log](meta-election-without-longest-log.md) | Meta nodes elected a leader without a committed entry | Fixed |
-| [meta-only-voter-copy](meta-only-voter-copy.md) | A disk of an only meta voter split the metadata | Fixed |
+| [meta-only-voter-copy](meta-only-voter-copy.md) | A disk of an only meta voter split the metadata; an image of its whole machine still serves old metadata | Open |
 | [old-meta-disk-deletes-segments](old-meta-disk-deletes-segments.md) | With an old meta disk, a flush node deleted the only copies of flushed rows | Fixed |
 | [alias-lease-of-old-meta-disk](alias-lease-of-old-meta-disk.md) | Log nodes granted leases for the catalog of an old meta disk | Fixed |
 | [lagging-log-node-confirms-old-meta](lagging-log-node-confirms-old-meta.md) | One lagging log node confirmed an old meta disk | Fixed |
@@ -301,13 +301,13 @@ The [journal](../README.md) has the design decisions.
 | [recover-applies-compacted-rows](recover-applies-compacted-rows.md) | A recovery from old disks undid flushed deletes and overwrites | Fixed |
 | [term-files-of-another-history](term-files-of-another-history.md) | A query node kept the terms of rows that a rollback had undone | Fixed |
 | [meta-five-restart-waits](meta-five-restart-waits.md) | One of five meta nodes waited for two dead peers | Fixed |
-| [log-unavoidable-waits](log-unavoidable-waits.md) | Two intact log replicas wait where d25c06e served | Documented |
+| [log-unavoidable-waits](log-unavoidable-waits.md) | Two intact log replicas wait where d25c06e served | Open |
 | [query-link-overload](query-link-overload.md) | Goodput falls in an overload of the query nodes' links | Open |
 | [former-target-fence](former-target-fence.md) | An abandoned write could commit after its alias was switched back | Fixed |
 | [client-close-single-attempt](client-close-single-attempt.md) | A client's close made one attempt | Fixed |
 | [fence-skipped-after-outage](fence-skipped-after-outage.md) | A write skipped the fence of a log group that was back | Superseded by [write-identity](../write-identity.md) |
 | [resend-after-undrop](resend-after-undrop.md) | A resend was applied again after a drop and an undrop | Fixed |
-| [alias-switch-back-token](alias-switch-back-token.md) | A lagging gateway ignored a token from after a switch back; the fix needs the meta quorum during a switch | Documented |
+| [alias-switch-back-token](alias-switch-back-token.md) | A lagging gateway ignored a token from after a switch back; the fix needs the meta quorum during a switch | Open |
 | [renewals-grow-retry-table](renewals-grow-retry-table.md) | Renewals grew a full retry table | Fixed |
 | [raw-message-unicode](raw-message-unicode.md) | A json.RawMessage was changed without an error | Fixed |
 | [health-watch-shutdown](health-watch-shutdown.md) | A health watch delayed a gateway's shutdown | Fixed |
@@ -328,14 +328,14 @@ The [journal](../README.md) has the design decisions.
 | [meta-join-beside-stale-member](meta-join-beside-stale-member.md) | A meta node cannot join beside a member that applies nothing | Fixed |
 | [log-test-partial-exclusion](log-test-partial-exclusion.md) | A test killed a log node before its exclusion covered the group | Fixed |
 | [log-revocation-on-slow-disk](log-revocation-on-slow-disk.md) | A slow disk never confirmed a revocation | Fixed |
-| [log-readmission-after-drain](log-readmission-after-drain.md) | A readmission waits for a drained node | Documented |
+| [log-readmission-after-drain](log-readmission-after-drain.md) | A readmission waits for a drained node | Open |
 | [log-election-beside-slow-disk](log-election-beside-slow-disk.md) | A group that needed a slow disk deposed each new leader | Fixed |
 | [recall-outliers-and-dense-cluster](recall-outliers-and-dense-cluster.md) | Recall beside a dense cluster, and of a few long rows under `dot` | Fixed |
 | [test-pause-before-stop](test-pause-before-stop.md) | A test sent a write to a gateway that had not yet stopped | Fixed |
 | [test-alias-retry-age](test-alias-retry-age.md) | A test expected a retry age of zero | Fixed |
 | [log-two-drains-lost-write](log-two-drains-lost-write.md) | After two drains, a drained node confirmed a revoked exclusion | Fixed |
 | [hung-listing-test-map-order](hung-listing-test-map-order.md) | A test of a hung listing depended on map order | Fixed |
-| [wal-erasure-full-disk](wal-erasure-full-disk.md) | Deleted rows stayed in the WAL of a full disk, and the status did not say so | Fixed |
+| [wal-erasure-full-disk](wal-erasure-full-disk.md) | Deleted rows stay in the WAL of a disk that is full of unsealed rows | Open |
 | [first-claim-of-full-store](first-claim-of-full-store.md) | A first start on a full store skipped the check of `If-None-Match` | Fixed |
 | [operator-messages](operator-messages.md) | Small reports about the operator's commands | Fixed |
 | [import-ambiguous-inputs](import-ambiguous-inputs.md) | Import misread five kinds of input | Fixed |
@@ -346,7 +346,7 @@ The [journal](../README.md) has the design decisions.
 | [meta-two-voters](meta-two-voters.md) | One lost disk ends the quorum of two meta nodes | Fixed |
 | [meta-killed-starts](meta-killed-starts.md) | Two killed starts discarded an intact meta disk | Fixed |
 | [overlapping-map-entries](overlapping-map-entries.md) | A small malformed insert took exponential time | Fixed |
-| [replaced-log-node-returns](replaced-log-node-returns.md) | A replaced log node took its name back | Fixed |
+| [replaced-log-node-returns](replaced-log-node-returns.md) | A replaced log node took its name back; since the fix, it stays idle after a mistaken successor | Open |
 | [log-all-disks-hang](log-all-disks-hang.md) | Strong reads stop if all log disks hang, one after another; no bug | Current |
 | [status-leader-without-metadata](status-leader-without-metadata.md) | The status blamed a flush node for a log leader's broken links | Fixed |
 | [calibration-after-scale-out](calibration-after-scale-out.md) | The calibration was not repeated after a scale-out or an upgrade | Superseded by [recall-feedback](../recall-feedback.md) |

@@ -1,5 +1,7 @@
 # A lagging gateway ignored a token from after a switch back
 
+**Open** in its cost: a switch needs the meta quorum. The ignored token is fixed.
+
 **Found by** reading the code (model-run), and then reproduced by its test. Independent tests (model-run) showed that the first fixes were incomplete.
 
 **Symptom.** While an alias was being switched back to a former target, a write or read went there through one gateway. A read with its token, through a gateway that had not yet seen the switch, read the other collection and lacked the row.
@@ -44,4 +46,4 @@ That time also lasts while a blocked switch is repeated, and until the withdrawa
 ## Tests
 
 `TestLaggingGatewayHonorsEveryTokenDuringASwitchBack` and `TestReadWithATokenOfAFormerTargetNeedsNeitherMetaNodesNorOtherGateways` run on real nodes, and failed before the fix. They replace four tests whose fake catalog switched in one step.
-Also `TestAliasChangesOnlyUnderAnAnnouncementThatItsCallHasPublished` and `TestAnnouncementOfAKilledGatewayIsWithdrawn`. `TestAliasResolvesIfTheMetaQuorumIsLostDuringItsSwitch` is expected to fail.
+Also `TestAliasChangesOnlyUnderAnAnnouncementThatItsCallHasPublished` and `TestAnnouncementOfAKilledGatewayIsWithdrawn`. `TestAliasResolvesIfTheMetaQuorumIsLostDuringItsSwitch` is expected to fail, and requires that the error is retryable and ends with the outage.

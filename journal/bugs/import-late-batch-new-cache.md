@@ -1,5 +1,7 @@
 # A batch of a killed import outlived a repetition with another cache directory
 
+**Open** in its cost: no import starts without a meta quorum. The late batch is fixed.
+
 **Found by** an independent test of the import and export fixes (model-run).
 
 **Symptom.** An import was killed while its gateway could not send, and repeated with a new cache directory. About 10,000 of 200,000 keys then went back to earlier rows.

@@ -1,5 +1,7 @@
 # A late write without an ID reaches the successor of a dropped collection
 
+**Open** for a write that has a `request_id` but no `expected_id`. A write without any identity is a new call.
+
 **Superseded in part** by [one write identity](../one-write-identity.md). A ticket no longer names a collection, and needs `expected_id`.
 
 **Found by** reading the code (model-run); see [write identity](../write-identity.md).
@@ -14,6 +16,6 @@
 The cluster receives the same messages at the same times, so it writes in both or in neither, and the second run needs the write. Carrying request IDs over to the successor chooses neither:
 a script that recreates a collection and loads it again under the same IDs would get successes and no rows. Refusing such requests would break every plain caller. Neither was built.
 
-**Test.** `TestLateHTTPWriteDoesNotReachSuccessorOfDroppedCollection`, whose second half is an expected failure.
+**Test.** `TestLateHTTPWriteDoesNotReachSuccessorOfDroppedCollection`, whose last assertion is an expected failure.
 
 **Cost.** 8 bytes of the ticket.

@@ -1,6 +1,6 @@
 # A readmission waits for a drained node
 
-**Found by** an independent test of the log's fixes (model-run). It is open, and a cost of [the wider distribution of revocations](log-revocation-on-replaced-disk.md). d25c06e does not wait.
+**Found by** an independent test of the log's fixes (model-run). **Open.** It is a cost of [the wider distribution of revocations](log-revocation-on-replaced-disk.md). d25c06e does not wait.
 
 **Symptom.** An excluded log node misses the drain of another, which is then stopped. The excluded node returns while the meta nodes are down, and is not readmitted. After one more failure, its shards refuse writes and strong reads until the meta nodes are back.
 
@@ -15,6 +15,4 @@
 
 With that entry's stricter verification, the change passes all our scripts. It stays undone, because two such arguments were wrong and we have no proof for a third: a removed voter's report does not show that its membership is outdated.
 
-**Test.** `TestReadmissionDoesNotWaitForADrainedNode` is expected to fail, and does in all 100 seeds.
-
-**Later.** The wait is now a [stated limit](../two-intact-zones.md#the-waits-that-remain). Its test is `TestNodeThatMissedADrainWaitsForTheMetaNodes`, which requires the wait and its end.
+**Test.** `TestReadmissionDoesNotWaitForADrainedNode` is expected to fail, and does in all 100 seeds. It also requires that the wait ends with the return of the meta nodes.

@@ -1,6 +1,8 @@
 # Two intact log replicas wait where d25c06e served
 
-**Found by** independent tests of the log's restart fixes (model-run), as regressions of [the restart verification](log-restart-verification.md). Both are open, because every way to end the wait loses an acknowledged write.
+**Open** for the first wait. The second is superseded.
+
+**Found by** independent tests of the log's restart fixes (model-run), as regressions of [the restart verification](log-restart-verification.md). Neither was fixed, because every way to end the wait loses an acknowledged write.
 Neither wait loses anything, and both end when the absent node returns. Nodes A, B and C hold the replicas of one shard.
 
 ## A node returns after the meta nodes and the third voter have failed
@@ -16,7 +18,7 @@ A faster readmission shortens the window, but C can always fail before it.
 
 **Failed attempt.** We readmitted the peer once both nodes had stored the revocation. The group then served, and `TestReturnWithoutAWitnessLosesNoWrite` failed at its first seed: position 1 was assigned twice.
 
-**Test.** `TestReturnedNodeCompletesAQuorumWithoutMetaNodes` is expected to fail, and does in all 100 seeds. The script of `TestRestartRestoresALostRevocation` reached this wait in 1 of 1,000 further seeds, by crashing C just before the readmission.
+**Test.** `TestReturnedNodeCompletesAQuorumWithoutMetaNodes` is expected to fail, and does in all 100 seeds. It also requires that the wait ends with the return of the meta nodes. The script of `TestRestartRestoresALostRevocation` reached this wait in 1 of 1,000 further seeds, by crashing C just before the readmission.
 
 ## A log node is upgraded beside a dead one
 
@@ -28,7 +30,3 @@ Superseded: [no node serves below feature version 4](../feature-version-4-minimu
 This release served there at first, and [lost the write](log-upgrade-absent-witness.md). That entry also rejects the three other sources of evidence. Only the stopped process could have left any, and it runs the earlier release.
 
 **Test.** `TestUpgradedNodeCompletesAQuorumBesideADeadOne` is expected to fail, and does in all 100 seeds. `TestGroupWaitsForAnAbsentWitnessDuringAnUpgrade` is the history that it cannot be distinguished from.
-
-## Later
-
-The first wait is now a [stated limit](../two-intact-zones.md#the-waits-that-remain). Its test is `TestReturnedNodeWithoutAWitnessWaitsForTheMetaNodes`, which requires the wait and its end.

@@ -1,5 +1,7 @@
 # A disk from when its meta node was the only voter split the metadata
 
+**Open** for an image of the whole machine; see "Limit". The other cases are fixed.
+
 **Found by** an independent test of the core (model-run). A cluster grew from one meta node to three. The first returned with a volume snapshot from before that, and served old metadata alone. The other two formed a second quorum, and both sides stayed ready.
 
 **Cause.** A start awaits only the members that its own disk lists, and counters are compared only at the start.
@@ -15,6 +17,7 @@ A fourth independent test (model-run) read that the verdict of a quorum was stil
 It then asks each for its member ID, with or without a quorum, before it serves. No node joins an only voter whose flag omits it.
 
 **Limit.** If the old flag returns with the old disk, as from an image of the whole machine, the node serves until another meta node starts. Running nodes ignore it, and so does a log node that starts with a later copy of the metadata.
+`TestMachineImageOfAnOnlyVoterServesNoOldMetadata` is expected to fail.
 
 **Tests.** `TestMetaDiskOfAnOnlyVoterWaitsForTheLaterNodes`, whose second case was the expected failure, `TestMetaDiskOfAnOnlyVoterDoesNotServeBesideOneLaterNode` and `TestNoMetaNodeJoinsAnOnlyVoterThatDoesNotListIt`.
 

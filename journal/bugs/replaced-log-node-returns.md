@@ -1,5 +1,7 @@
 # A replaced log node took its name back
 
+**Open** after a mistaken successor, and for a process that returns while its successor is down. The other cases are fixed.
+
 **Found by** an independent test of the core (model-run), on real processes. d25c06e has both effects.
 
 **Symptom.** A paused or cut-off log node was replaced by a process with its name and an empty disk, and later continued. The shards that the successor led then refused writes for as long as both ran.
@@ -49,8 +51,7 @@ A start now asks the successor whatever its lease, for one more metadata read. `
 
 That test also found a cost of staying idle. If the later process was the mistake, or had only lacked its volume and still ran, the node with the right disk stays idle after that one stops, until an operator restarts it. d25c06e resumed. Writes continue on two replicas.
 `TestIdleProcessResumesAfterAMistakenSuccessorHasStopped` is expected to fail. Resuming at the end of the lease is the failed attempt above; a fix must distinguish a mistaken successor from one that restarts, and we tried none.
-
-That wait is now a [stated limit](../two-intact-zones.md#the-waits-that-remain), with the test `TestIdleProcessResumesOnceItsMarkIsDeleted`.
+The test also requires that the process resumes once its file `replaced` is deleted.
 
 ## A restart of all machines
 
@@ -68,4 +69,4 @@ Exempting a process at the registered address would miss a successor under the s
 
 **Cost.** After a mistaken successor, the operator deletes the file instead of restarting the process. A start at a new address after a kill waits up to 2 s if the former address does not refuse the connection.
 
-**Limit.** A process that first returns while its successor is down cannot tell it from a dead one, and still takes the name.
+**Limit.** A process that first returns while its successor is down cannot tell it from a dead one, and still takes the name. No test shows that.

@@ -1,5 +1,7 @@
 # Deleted rows stayed in the WAL of a full disk
 
+**Open** for a disk that is full of unsealed rows; see "Limit". The other case is fixed.
+
 **Found by** a model-run review of the code, and reproduced with the log store on a simulated disk and clock.
 
 **Symptom.** On an idle disk with less than one WAL file of free space, a truncated entry was still stored after 12 hours, although two spare files were empty.
@@ -21,4 +23,4 @@ No option below removes that wait safely, so the status [reports the missed dead
 | Overwrite the truncated entries in place | A frame has one checksum, and can also hold live entries. A torn overwrite would corrupt acknowledged writes |
 | Copy into the last free blocks | The release needs a frame too. With one block left in the last file, the test's log failed after the next truncation with "no space left on device" |
 
-**Tests.** `TestTruncatedEntryLeavesAFullDiskThroughTheSpareFiles` failed before the fix, and `TestErasureOnAFullDiskKeepsASpareFile` with its first version. `TestDiskThatIsFullOfUnsealedEntriesReportsItsErasureDelay` asserts the report, and the erasure after the seal.
+**Tests.** `TestTruncatedEntryLeavesAFullDiskThroughTheSpareFiles` failed before the fix, and `TestErasureOnAFullDiskKeepsASpareFile` with its first version. `TestTruncatedEntryLeavesADiskThatIsFullOfUnsealedEntries` is expected to fail, and also requires the report, and the erasure after the seal.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/crashfs"
 )
@@ -126,14 +127,15 @@ func TestTruncatedEntryLeavesAFullDiskThroughTheSpareFiles(t *testing.T) {
 	})
 }
 
-// The live entries have no safe place to go, so the file that also holds the truncated entry must stay.
-func TestDiskThatIsFullOfUnsealedEntriesReportsItsErasureDelay(t *testing.T) {
+// The live entries have no safe place to go, so the file that also holds the truncated entry stays, and the store reports that.
+func TestTruncatedEntryLeavesADiskThatIsFullOfUnsealedEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const liveEntryCount = 6
 		fileSystem, group := fillDisk(t, liveEntryCount)
 		require.Zero(t, group.store.GetErasureDelay())
 		time.Sleep(2*retirementInterval + 2*maxReleaseDelay)
-		require.True(t, isTextOnDisk(t, fileSystem, "erased"))
+		isOnDisk := isTextOnDisk(t, fileSystem, "erased")
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, isOnDisk, "the truncated entry outlasts its deadline") })
 		require.Greater(t, group.store.GetErasureDelay(), maxReleaseDelay)
 
 		require.NoError(t, group.Truncate(liveEntryCount, nil, nil))

@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -205,7 +208,7 @@ func (c *scriptedCluster) drainWithoutFollower(drainCount int) (target *machine)
 }
 
 // An attempted fix let a write be lost (journal/bugs/log-readmission-after-drain.md).
-func TestNodeThatMissedADrainWaitsForTheMetaNodes(t *testing.T) {
+func TestReadmissionDoesNotWaitForADrainedNode(t *testing.T) {
 	runScriptWithWaitForMetaNodes(t, func(c *scriptedCluster) {
 		target := c.drainWithoutFollower(1)
 		clear(c.cutUntil[:])
@@ -359,11 +362,13 @@ func (c *scriptedCluster) tryWrite(timeout time.Duration) bool {
 	return w.isAcknowledged
 }
 
-// runScriptWithWaitForMetaNodes requires that the group acknowledges no write after script, until the meta nodes return.
+// runScriptWithWaitForMetaNodes marks as an expected failure, in each seed, that the group acknowledges a write after script.
+// It requires that the group does so once the meta nodes have returned.
 func runScriptWithWaitForMetaNodes(t *testing.T, script func(*scriptedCluster)) {
 	runScript(t, 1, func(c *scriptedCluster) {
 		script(c)
-		harness.CheckCondition(!c.tryWrite(5*time.Second), "a node was readmitted without the meta nodes or a witness")
+		isAcknowledged := c.tryWrite(5 * time.Second)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isAcknowledged, "two intact replicas commit nothing") })
 		for _, m := range c.machines {
 			m.metadataCutUntil = 0
 		}
@@ -372,7 +377,7 @@ func runScriptWithWaitForMetaNodes(t *testing.T, script func(*scriptedCluster)) 
 }
 
 // Service here would fail the next test (journal/bugs/log-unavoidable-waits.md).
-func TestReturnedNodeWithoutAWitnessWaitsForTheMetaNodes(t *testing.T) {
+func TestReturnedNodeCompletesAQuorumWithoutMetaNodes(t *testing.T) {
 	runScriptWithWaitForMetaNodes(t, func(c *scriptedCluster) { c.returnBesideAFailedWitness() })
 }
 
