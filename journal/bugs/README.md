@@ -432,6 +432,8 @@ The [journal](../README.md) has the design decisions.
 | [import-refused-rewrites](import-refused-rewrites.md) | Imports with `--skip-rows` were refused, or could not be continued | Fixed |
 | [import-history-size-limit](import-history-size-limit.md) | A full import history forgets inputs | Open |
 | [import-rollback-during-run](import-rollback-during-run.md) | A repeat can skip rows that a rollback has lost | Open |
+| [import-skip-rows-subset](import-skip-rows-subset.md) | A repeat undoes deletes after `--skip-rows` has imported a subset of its rows | Open |
+| [import-upgrade-omitted-rows](import-upgrade-omitted-rows.md) | Rows that a checkpoint of 7578b9bf omits look like added rows | Open |
 | [abandoned-call-not-fenced](abandoned-call-not-fenced.md) | An abandoned call undid the same client's later write | Fixed |
 | [paused-gateway-without-ticket](paused-gateway-without-ticket.md) | A write without a ticket applied again after its gateway's pause | Fixed |
 | [refused-resends-apply-twice](refused-resends-apply-twice.md) | Refused resends let a request ID expire | Open |

@@ -13,3 +13,17 @@ Ignoring every replaced run would be wrong, because it can have had other files,
 **Tests.** `TestOnlyAnImportWithoutSkipRowsConflictsWithARunThatStartedMeanwhile`, `TestRewriteOfOneFileDoesNotReplaceTheRunOfAnother`, and `TestInterruptedRewriteContinuesAsARewrite`, which has its original input again.
 
 **Cost.** Two imports with `--skip-rows` that start at the same moment on one machine can both write.
+
+## The first fix undid deletes
+
+**Found by** an independent model-run test.
+
+**Symptom.** Other rows were imported from a known path with `--skip-rows 0`. A repeat of the path's first content then undid deletes and exited with 0, as with 7578b9bf.
+
+**Cause.** The first run was ignored, although the run with `--skip-rows` was no rewrite of it.
+
+**Fix.** A run is ignored only if it has every row that the runs of its paths have sent. Otherwise it is unproven, and its keys are ambiguous. A [subset of its rows](import-skip-rows-subset.md) stays open.
+
+**Test.** `TestRepeatUndoesNoDeleteAfterOtherRowsWereImportedWithSkipRows`.
+
+**Cost.** Such a repeat reads those checkpoints once more.

@@ -14,4 +14,21 @@ Such checkpoints are ordered by modification time, which a repeat preserves, and
 
 **Tests.** The tests of `bulk/earlier_format_test.go`.
 
-**Cost.** As with 7578b9bf, added files that change a key and return it to its recorded row are skipped, until a repeat has [adopted](import-upgrade-changed-conversion.md) that row. The checkpoint cannot tell them from rows of one batch.
+**Cost.** As with 7578b9bf, added files that change a key and return it to its recorded row are skipped. That [stays open](import-upgrade-omitted-rows.md).
+
+## The first fix undid deletes
+
+**Found by** an independent model-run test.
+
+**Symptom.** A key had the unversioned rows A, B, A, and the checkpoint had B, A. Each repeat of the unchanged input wrote A over a delete and exited with 0. With a checkpoint of only A, a repeat with `--condition` did that too. 7578b9bf skips these rows.
+
+**Cause.** The first A, which the checkpoint omits, took the match of the recorded last A, so the last A looked new. And the test for omitted rows read the repeat's condition, although only the earlier run's matters, which is not recorded.
+
+**Fix.** If 7578b9bf has sent any row of a key, an unmatched row that equals the key's latest sent row is never written without a flag. An unchanged input ends with that row, so the rule holds for all batch boundaries.
+If 7578b9bf has sent the latest row itself, the rows through the unmatched one are known, as in that release. Otherwise the key is ambiguous, also after an [adoption](import-upgrade-changed-conversion.md). The repeat's condition no longer counts.
+
+**Rejected,** by reasoning alone. Matching in the recorded order fails for an input that lacks earlier files, and still lets an omitted row take a later row's match. Counting the second case as known would skip appended rows with exit status 0.
+
+**Tests.** `TestRepeatOverAnEarlierFormatUndoesNoDeleteForAnyBatchBoundaries` has every sequence of up to four rows of a key, with every set of batch boundaries and every time of the upgrade. It also passed once with six rows. `TestRecurringRowAfterAnEarlierFormatNeedsOneDecision` covers the flag.
+
+**Cost.** A key of 7578b9bf whose input returns to its latest row needs `--ambiguous-rows` once if a later release has written or adopted that row. A repeat with `--condition` now also skips rows that were inserted before a row of 7578b9bf, as that release does.

@@ -39,6 +39,7 @@ const (
 	hasOtherConversion
 	hasUnknownConversion
 	hasFileCopy
+	hasRecurringRow
 )
 
 var ambiguityDescriptions = map[ambiguity]string{
@@ -49,7 +50,8 @@ var ambiguityDescriptions = map[ambiguity]string{
 	hasOtherConversion: "an earlier import has written a row of it with other column flags or partition types",
 	hasUnknownConversion: "release 7578b9bf has written another row of it, so either the input has changed, or that release " +
 		"had other column flags or misread a Parquet column",
-	hasFileCopy: "the input has a copy of a file whose row an earlier import has written, and then replaced",
+	hasFileCopy:     "the input has a copy of a file whose row an earlier import has written, and then replaced",
+	hasRecurringRow: "the input repeats its last written row, and release 7578b9bf has not recorded all rows that it has imported for it",
 }
 
 // keyState is what the comparison has learned about a key of the earlier runs.
@@ -76,7 +78,6 @@ type comparison struct {
 	// replacedRowCounts has, by key hash, the number of input rows among which SkipRows also skips the new rows of an ambiguous key.
 	replacedRowCounts  map[uint64]int64
 	unacknowledgedRows map[unacknowledgedKey]*unacknowledgedRow
-	hasCondition       bool
 	// replaceableRows has the new rows, and replacingVersions the highest matched version, of each key for which omitsReplacedRows holds.
 	replaceableRows   map[uint64][]newRow
 	replacingVersions map[uint64]uint64
@@ -100,6 +101,7 @@ func (c *comparison) findKey(keyHash uint64) (*keyState, []sentRow) {
 
 // matchRow returns the offset of the sent row that an input row repeats, or -1. A row with a version repeats any equal row.
 // Without one, an input can set a key to an earlier value again, so a sent row matches only one series of equal rows.
+// The exception is a latest row for which omitsReplacedRows holds: an omitted row with its checksum can have matched it before.
 func (c *comparison) matchRow(state *keyState, sent []sentRow, row rowfile.Row) int {
 	previous := int(state.previousOffset) - 1
 	if previous >= 0 && sent[previous].checksum == row.Checksum && (!state.endsWithNewRow || c.omitsReplacedRows(sent[previous])) {
@@ -109,7 +111,9 @@ func (c *comparison) matchRow(state *keyState, sent []sentRow, row rowfile.Row) 
 		return sent[offset].checksum > row.Checksum || sent[offset].checksum == row.Checksum && (row.Version != 0 || !sent[offset].isMatched)
 	})
 	if offset == len(sent) || sent[offset].checksum != row.Checksum {
-		return -1
+		return slices.IndexFunc(sent, func(other sentRow) bool {
+			return other.isLatestWithChecksum(row.Checksum) && c.omitsReplacedRows(other)
+		})
 	}
 	return offset
 }
@@ -135,6 +139,8 @@ func (c *comparison) addRow(row rowfile.Row, isInFileCopy bool) {
 		state.hasNewRow, state.hasNewUnversionedRow = true, state.hasNewUnversionedRow || !hasVersion
 		if isInFileCopy && slices.ContainsFunc(sentRows, func(sent sentRow) bool { return sent.checksum == row.Checksum }) {
 			state.ambiguity, c.replacedRowCounts[keyHash] = hasFileCopy, rowIndex+1
+		} else if c.mayRepeatLatestRow(sentRows, row) {
+			state.ambiguity, c.replacedRowCounts[keyHash] = hasRecurringRow, rowIndex+1
 		}
 		return
 	}
@@ -211,7 +217,7 @@ func (i *importer) compareInput(ctx context.Context, runs []*earlierRun) error {
 	i.comparison = comparison{
 		sentRows: *sent, keyStates: make([]keyState, len(sent.rows)),
 		replacedRowCounts: map[uint64]int64{}, unacknowledgedRows: map[unacknowledgedKey]*unacknowledgedRow{},
-		hasCondition: i.options.Condition != "", replaceableRows: map[uint64][]newRow{}, replacingVersions: map[uint64]uint64{},
+		replaceableRows: map[uint64][]newRow{}, replacingVersions: map[uint64]uint64{},
 	}
 	c, fileStarts := &i.comparison, []rowfile.Position{{}}
 	c.readErr = i.dataset.ReadRows(ctx, rowfile.Position{}, i.validateRow, func(row rowfile.Row) error {

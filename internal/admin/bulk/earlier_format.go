@@ -13,6 +13,8 @@ import (
 //   - Its conversion is unknown, so a changed row is ambiguous. adoptEarlierRows ends that for the rows that a repeat has found.
 //   - It lists declined rows as written, under an unknown condition. findOutcomes decides those by the stored rows.
 //   - It omits the rows that another row of their batch has replaced. skipReplacedRows finds those in the input.
+//     An omitted row can match an equal row of a later batch, so an unmatched row that equals the key's latest one is never written
+//     without a flag: see matchRow and mayRepeatLatestRow.
 
 // hasEarlierFormat reports whether release 7578b9bf wrote the checkpoint, which then has no header.
 func (r *earlierRun) hasEarlierFormat() bool { return !strings.HasSuffix(r.path, checkpointSuffix) }
@@ -24,9 +26,15 @@ type newRow struct {
 }
 
 // omitsReplacedRows reports whether the batch of sent can have had other rows of its key that the checkpoint lacks.
-// With a condition, no row replaces another.
+// A batch with a condition had none, but the checkpoint does not record the condition.
 func (c *comparison) omitsReplacedRows(sent sentRow) bool {
-	return !c.hasCondition && c.batches[sent.batchIndex].run.hasEarlierFormat()
+	return c.batches[sent.batchIndex].run.hasEarlierFormat()
+}
+
+// mayRepeatLatestRow reports whether row, which has no match, equals the latest of keyRows, and release 7578b9bf has sent any of those.
+func (c *comparison) mayRepeatLatestRow(keyRows []sentRow, row rowfile.Row) bool {
+	return slices.ContainsFunc(keyRows, func(sent sentRow) bool { return sent.isLatestWithChecksum(row.Checksum) }) &&
+		slices.ContainsFunc(keyRows, func(sent sentRow) bool { return c.omitsReplacedRows(sent) || c.batches[sent.batchIndex].isAdoption })
 }
 
 // skipReplacedRows makes the key's new rows so far known if row, for which omitsReplacedRows holds, replaces all of them.

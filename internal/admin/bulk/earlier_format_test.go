@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
 
@@ -26,10 +28,12 @@ func (r *repeatedImport) getEarlierCheckpointPath(input string) string {
 	return fmt.Sprintf("%s/%s-%s.jsonl", r.options.CheckpointDirectory, r.collection.ID, dataset.Inputs[0].ID)
 }
 
-// importWithEarlierFormat stores rows, and the checkpoint that release 7578b9bf wrote for one batch of them. It returns that one's path.
+// importWithEarlierFormat stores rows, and appends them as one batch to a checkpoint of release 7578b9bf, whose path it returns.
 func (r *repeatedImport) importWithEarlierFormat(input string, listsWrittenKeys bool, rows ...client.Row) string {
 	path := r.getEarlierCheckpointPath(input)
-	sent, outcome := checkpointRecord{BatchID: xxhash.Sum64String(path)}, checkpointRecord{BatchID: xxhash.Sum64String(path)}
+	content, _ := os.ReadFile(path) // The first batch finds no file.
+	batchID := xxhash.Sum64String(path + string(content))
+	sent, outcome := checkpointRecord{BatchID: batchID}, checkpointRecord{BatchID: batchID}
 	encoded, err := attributes.EncodeMap(nil)
 	require.NoError(r.t, err)
 	for _, row := range rows {
@@ -40,7 +44,7 @@ func (r *repeatedImport) importWithEarlierFormat(input string, listsWrittenKeys 
 			outcome.WrittenKeys = binary.LittleEndian.AppendUint64(outcome.WrittenKeys, xxhash.Sum64String(row.Key))
 		}
 	}
-	file, err := os.Create(path)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	require.NoError(r.t, err)
 	defer file.Close()
 	require.NoError(r.t, appendLine(file, sent))
@@ -147,4 +151,95 @@ func TestAdoptedRowDoesNotCountAsSentAgain(t *testing.T) {
 	require.NoError(t, r.runImport(a1))
 	require.NoError(t, r.runImport(a1, a2, r.writePart(2, formatLine("b", 1), formatLine("a", 1))))
 	require.Equal(t, map[string]float32{"a": 1, "b": 1}, r.components)
+}
+
+// listComponentSequences returns the sequences of up to maxLength components that start with prefix, except renumberings of each other.
+func listComponentSequences(prefix []int, maxLength int) [][]int {
+	sequences := [][]int{prefix}
+	for component := 1; len(prefix) < maxLength && component <= slices.Max(prefix)+1; component++ {
+		sequences = append(sequences, listComponentSequences(append(slices.Clone(prefix), component), maxLength)...)
+	}
+	return sequences
+}
+
+func TestRepeatOverAnEarlierFormatUndoesNoDeleteForAnyBatchBoundaries(t *testing.T) {
+	for _, components := range listComponentSequences([]int{1}, 4) {
+		var lines []string
+		for _, component := range components {
+			lines = append(lines, formatLine("a", component))
+		}
+		// Release 7578b9bf has ended a batch at each row whose bit is set in batchEnds. Later rows are appended after the upgrade.
+		for batchEnds := 1; batchEnds < 1<<len(components); batchEnds++ {
+			description := fmt.Sprintf("components %v, batchEnds %b", components, batchEnds)
+			r := newRepeatedImport(t)
+			r.writePart(0, lines...)
+			for index, component := range components {
+				if batchEnds>>index&1 != 0 {
+					r.importWithEarlierFormat(r.directory, false, newVectorRow("a", float32(component), 0))
+				}
+			}
+			hasAppendedRows := batchEnds>>(len(components)-1) == 0
+			runRepeat := func() {
+				if err := r.runImport(); err != nil {
+					require.True(t, hasAppendedRows, "%s: %v", description, err)
+					require.ErrorContains(t, err, "--ambiguous-rows", description)
+				}
+			}
+			if hasAppendedRows {
+				runRepeat()
+			}
+			r.deleteRows("a")
+			for _, r.options.Condition = range []string{"false", ""} {
+				runRepeat()
+				require.Empty(t, r.components, description)
+			}
+		}
+	}
+}
+
+func TestRecurringRowAfterAnEarlierFormatNeedsOneDecision(t *testing.T) {
+	for action, expected := range map[string]map[string]float32{SkipRows: {}, WriteRows: {"a": 1}} {
+		r := newRepeatedImport(t)
+		r.writePart(0, formatLine("a", 1), formatLine("a", 2), formatLine("a", 1))
+		r.importWithEarlierFormat(r.directory, false, newVectorRow("a", 2, 0))
+		require.NoError(t, r.runImport())
+		require.Equal(t, map[string]float32{"a": 1}, r.components)
+		r.deleteRows("a")
+		require.ErrorContains(t, r.runImport(), "repeats its last written row")
+		r.options.AmbiguousRows = action
+		require.NoError(t, r.runImport())
+		require.Equal(t, expected, r.components)
+
+		r.options.AmbiguousRows = ""
+		r.deleteRows("a")
+		require.NoError(t, r.runImport())
+		require.Empty(t, r.components)
+	}
+}
+
+func TestUnchangedInputOfAnEarlierFormatNeedsNoFlagAfterARepeatOfOnePart(t *testing.T) {
+	for _, content := range []string{formatLine("a", 1), formatLine("a", 2) + formatLine("a", 1)} {
+		r := newRepeatedImport(t)
+		r.writePart(1, formatLine("a", 2))
+		r.importWithEarlierFormat(r.directory, false, newVectorRow("a", 2, 0))
+		r.deleteRows("a")
+		require.NoError(t, r.runImport())
+		// The batch also had the rows of this part, which the first repeat lacked.
+		r.writePart(0, content)
+		err := r.runImport()
+		require.Empty(t, r.components)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	}
+}
+
+func TestAppendedRowsThatEndWithARowOfAnEarlierFormatAreNotSkipped(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLine("a", 1))
+	r.importWithEarlierFormat(r.directory, false, newVectorRow("a", 1, 0))
+	r.deleteRows("a")
+	r.writePart(1, formatLine("a", 2), formatLine("a", 1))
+	err := r.runImport()
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		require.True(t, err != nil || r.components["a"] == 1, "exit status 0 without a write")
+	})
 }

@@ -283,8 +283,25 @@ func (i *importer) readEarlierRuns(pathNames, contentNames []string) (map[string
 		run := earlierRun{path: filepath.Join(i.options.CheckpointDirectory, name)}
 		return run.readHeader() == nil && run.FingerprintsHash == i.header.FingerprintsHash
 	}
+	pathRuns := slices.Collect(maps.Values(runs))
 	if err := addRuns(slices.DeleteFunc(slices.Clone(contentNames), isReplaced), false); err != nil {
 		return nil, err
+	}
+	runsWithoutReplaced := maps.Clone(runs)
+	if err := addRuns(contentNames, false); err != nil {
+		return nil, err
+	}
+	replacedRuns := maps.Clone(runs)
+	maps.DeleteFunc(replacedRuns, func(name string, _ *earlierRun) bool { return runsWithoutReplaced[name] != nil })
+	// The import continues an interrupted rewrite only if that has sent no other rows. Otherwise the replaced runs stay, unproven.
+	if len(replacedRuns) > 0 {
+		isRewrite, err := containsSentRows(slices.Collect(maps.Values(replacedRuns)), pathRuns, i.collection.ShardCount)
+		if err != nil {
+			return nil, err
+		}
+		if isRewrite {
+			runs = runsWithoutReplaced
+		}
 	}
 	// The cluster cannot confirm a run from before it kept a history.
 	return runs, addRuns(slices.DeleteFunc(slices.Clone(i.localNames), func(name string) bool { return runs[name].IsInHistory }), true)

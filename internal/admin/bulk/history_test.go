@@ -232,3 +232,30 @@ func TestChangedRowNeedsNoFlagAfterTheCollectionGetsATombstoneRetention(t *testi
 	require.NoError(t, r.runImport())
 	require.Equal(t, map[string]float32{"a": 2}, r.components)
 }
+
+// repeatAfterSkipRows imports the keys a and b, deletes a, imports content from that path with --skip-rows 0, and repeats the first import.
+func (r *repeatedImport) repeatAfterSkipRows(content string) error {
+	firstContent := formatLine("a", 1) + formatLine("b", 1)
+	require.NoError(r.t, r.runImport(r.writePart(0, firstContent)))
+	r.deleteRows("a")
+	r.options.SkipRowCount = new(int64)
+	require.NoError(r.t, r.runImport(r.writePart(0, content)))
+	r.options.SkipRowCount = nil
+	return r.runImport(r.writePart(0, firstContent))
+}
+
+func TestRepeatUndoesNoDeleteAfterOtherRowsWereImportedWithSkipRows(t *testing.T) {
+	r := newRepeatedImport(t)
+	require.ErrorContains(t, r.repeatAfterSkipRows(formatLine("b", 1)+formatLine("c", 1)), ambiguityError)
+	for _, r.options.AmbiguousRows = range []string{SkipRows, ""} {
+		require.NoError(t, r.runImport(r.directory+"/0.jsonl"))
+		require.Equal(t, map[string]float32{"b": 1, "c": 1}, r.components)
+	}
+}
+
+func TestRepeatUndoesNoDeleteAfterASubsetWasImportedWithSkipRows(t *testing.T) {
+	r := newRepeatedImport(t)
+	// A refusal would also keep the promise.
+	err := r.repeatAfterSkipRows(formatLine("b", 1))
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, r.components, "a", "error: %v", err) })
+}

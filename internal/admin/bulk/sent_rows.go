@@ -31,6 +31,10 @@ type sentRow struct {
 	isLatest, isMatched bool
 }
 
+func (r sentRow) isLatestWithChecksum(checksum uint64) bool {
+	return r.isLatest && r.checksum == checksum
+}
+
 // sentBatch is a batch that a checkpoint has.
 type sentBatch struct {
 	id       uint64
@@ -104,6 +108,23 @@ func readSentRows(runs []*earlierRun, shardCount int) (*sentRows, error) {
 		}
 	}
 	return s, nil
+}
+
+// containsSentRows reports whether runs have the key and checksum of each row of otherRuns.
+func containsSentRows(runs, otherRuns []*earlierRun, shardCount int) (bool, error) {
+	sent, err := readSentRows(runs, shardCount)
+	otherSent, otherErr := readSentRows(otherRuns, shardCount)
+	if err := cmp.Or(err, otherErr); err != nil {
+		return false, err
+	}
+	compareRows := func(a, b sentRow) int {
+		return cmp.Or(cmp.Compare(a.keyHash, b.keyHash), cmp.Compare(a.checksum, b.checksum))
+	}
+	slices.SortFunc(sent.rows, compareRows)
+	return !slices.ContainsFunc(otherSent.rows, func(row sentRow) bool {
+		_, isFound := slices.BinarySearchFunc(sent.rows, row, compareRows)
+		return !isFound
+	}), nil
 }
 
 // addRun ignores invalid lines, which an interrupted append leaves, and the batches that indexesByBatchID already has.
