@@ -39,12 +39,16 @@ func (l *lifecycle) restoreBackup(name string) (err error) {
 // repeatCommand runs the veclog binary with each list of arguments in turn, until one succeeds.
 func (l *lifecycle) repeatCommand(ctx context.Context, argumentLists ...[]string) error {
 	var failures []error
+	binary := l.config.Binary
 	for attempt := 0; ctx.Err() == nil; attempt++ {
-		command := exec.CommandContext(ctx, l.config.Binary, argumentLists[attempt%len(argumentLists)]...)
+		command := exec.CommandContext(ctx, binary, argumentLists[attempt%len(argumentLists)]...)
 		command.Args = append(command.Args, "--address", strings.Join(l.config.GRPCAddresses, ","))
 		output, err := command.CombinedOutput()
 		if err == nil {
 			return nil
+		}
+		if l.config.UpgradedBinary != "" && strings.Contains(string(output), "run `veclog restore` of the cluster's release") {
+			binary = l.config.UpgradedBinary
 		}
 		failures = append(failures, fmt.Errorf("%s: %w: %s", command, err, output))
 		waitFor(ctx, time.Second)

@@ -41,6 +41,8 @@ type Config struct {
 	IsUpgrade bool
 	// Binary is the path of the veclog command, with which a catalogue run also restores backups. It is optional.
 	Binary string
+	// UpgradedBinary is optional, and repeats a restore for which an upgraded cluster has refused Binary.
+	UpgradedBinary string
 	// VectorType is float32, float16 or int8. float16 excludes ObjectStore.
 	VectorType client.VectorType
 	Seed       uint64

@@ -33,7 +33,8 @@ type upgradeStage struct {
 }
 
 // TestRollingUpgrade restarts each node of a loaded, indexed cluster with this build. The Python client and the backup and restore commands
-// are those of the previous release. Raw calls may fail, because they have deliberate timeouts and also go to a stopped gateway.
+// are those of the previous release, until the cluster asks for the new restore.
+// Raw calls may fail, because they have deliberate timeouts and also go to a stopped gateway.
 // Calls of a client library must succeed.
 func TestRollingUpgrade(t *testing.T) { runForEachRelease(t, testRollingUpgrade) }
 
@@ -47,7 +48,9 @@ func testRollingUpgrade(t *testing.T, _, previousBinary string) {
 			createIndexedCollection(t, api, generator)
 			requireIndexedResults(t, api, generator, "before the upgrade")
 
-			config := Config{Seed: backupPeriod, IsUpgrade: true, HasIndex: true, HasCatalogue: hasCatalogue, Binary: previousBinary}
+			config := Config{
+				Seed: backupPeriod, IsUpgrade: true, HasIndex: true, HasCatalogue: hasCatalogue, Binary: previousBinary, UpgradedBinary: harness.GetBinary(t),
+			}
 			events := recordHistory(t, cluster, config, func(recorder *Recorder) error {
 				checkStage := func(stage string) error {
 					requireIndexedResults(t, api, generator, stage)
