@@ -4,8 +4,9 @@
 
 **Cause.** The state file described only sealed positions, which were assumed never to change. They do if the cluster returns to an earlier state with its store, while a stopped query node keeps its disk. Filters then matched the former rows' values.
 
-**Fix.** The state file names the branch of each shard's log. A starting node asks the logs, and indexes a shard again if the branch differs. That runs beside the loading, so a read can precede the answer by one round trip.
+**Fix.** The state file names the branch of each shard's log. Before a restored shard serves, the node asks its log, and indexes it again if the branch differs or the log does not answer within a minute.
+The first version asked beside the loading, so a read could precede the answer. Its test then failed once in CI, and within 60 runs on two busy cores.
 
-**Cost.** One call to the log leaders for each save of the state, and one at the start.
+**Cost.** One call to the log leaders for each save of the state, and one for each shard at the start.
 
 **Test.** `TestFilesOfAnotherLogHistoryAreNotUsed`.

@@ -40,7 +40,9 @@ type Collection struct {
 	startTime time.Time
 	// restored is closed once the columns of the previous process are in use.
 	restored chan struct{}
-	shards   []atomic.Pointer[Shard]
+	// unverifiedBranches maps a shard index to the storedBranch of its restored runs, until discardOtherHistory.
+	unverifiedBranches sync.Map
+	shards             []atomic.Pointer[Shard]
 	// columns is replaced, never modified.
 	columns  atomic.Pointer[columnSet]
 	metadata atomic.Pointer[metapb.Index]

@@ -34,24 +34,32 @@ func (c *Collection) labelBranches(state storedState) {
 	for shardIndex, answer := range answers {
 		state.Branches[shardIndex] = storedBranch{state.Branches[shardIndex].Position, answer.BranchIDs[0]}
 	}
+	for shardIndex, branch := range c.unverifiedBranches.Range {
+		state.Branches[shardIndex.(uint32)] = branch.(storedBranch)
+	}
 }
 
-// discardOtherHistories detaches the restored runs of each shard whose log no longer has the stored branch. It runs beside the loading
-// of the shards, which serve only once their logs answer too.
-func (c *Collection) discardOtherHistories(stored map[uint32]storedBranch) {
-	if c.node.ReadBranches == nil || len(stored) == 0 {
+// discardOtherHistory detaches the restored runs of a shard unless its log still has the stored branch. It precedes the shard's
+// first read. If the log does not answer within maxLoadDelay, the terms are built again.
+func (s *Shard) discardOtherHistory(ctx context.Context) {
+	c := s.collection
+	stored, isUnverified := c.unverifiedBranches.Load(s.index)
+	if !isUnverified || c.node.ReadBranches == nil {
 		return
 	}
-	answers, _ := c.node.ReadBranches(c.ctx, c.schema, listBranchPositions(stored)) // It fails only once the collection has ended.
-	for shardIndex, answer := range answers {
-		if branch := stored[shardIndex]; answer.Head < branch.Position || branch.ID != 0 && answer.BranchIDs[0] != 0 && answer.BranchIDs[0] != branch.ID {
-			c.logger.Warn("the log has returned to an earlier state; indexing the shard's terms again", "shard", shardIndex)
-			for _, target := range c.getColumns() {
-				target.trimShard(shardIndex, 0)
-				target.builds.request()
-			}
+	branch := stored.(storedBranch)
+	readCtx, cancel := context.WithTimeout(ctx, maxLoadDelay)
+	defer cancel()
+	answers, _ := c.node.ReadBranches(readCtx, c.schema, map[uint32][]uint64{s.index: {branch.Position}}) // An error leaves no answer.
+	answer, isAnswered := answers[s.index]
+	if !isAnswered || answer.Head < branch.Position || branch.ID != 0 && answer.BranchIDs[0] != 0 && answer.BranchIDs[0] != branch.ID {
+		if c.ctx.Err() != nil {
+			return
 		}
+		c.logger.Warn("the log does not confirm the stored terms; indexing the shard's terms again", "shard", s.index, "is_answered", isAnswered)
+		s.trimColumns(0)
 	}
+	c.unverifiedBranches.Delete(s.index)
 }
 
 func listBranchPositions(branches map[uint32]storedBranch) map[uint32][]uint64 {

@@ -19,6 +19,8 @@ func TestFilesOfAnotherLogHistoryAreNotUsed(t *testing.T) {
 	f := newFixture(t, 1, func(n *Node) {
 		useSmallFiles(n)
 		n.ReadBranches = func(context.Context, *metapb.Collection, map[uint32][]uint64) (map[uint32]logclient.Branches, error) {
+			// A shard that did not wait for this answer would be read first.
+			time.Sleep(50 * time.Millisecond)
 			return map[uint32]logclient.Branches{0: {Head: 100, BranchIDs: []uint32{branchID.Load()}}}, nil
 		}
 	})
@@ -36,8 +38,7 @@ func TestFilesOfAnotherLogHistoryAreNotUsed(t *testing.T) {
 	f.directory = directory
 	branchID.Store(8)
 	f.restartNode()
-	require.Eventually(t, func() bool {
-		isComplete, err := f.checkCurrentLookup(colorFilter)
-		return isComplete && err == nil
-	}, time.Minute, time.Millisecond)
+	isComplete, err := f.checkCurrentLookup(colorFilter)
+	require.NoError(t, err)
+	require.True(t, isComplete)
 }

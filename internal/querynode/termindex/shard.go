@@ -61,6 +61,7 @@ func (s *Shard) EndRecord() {}
 // AddRebuiltRows keeps only what is known to be sealed, because the log may have lost later rows and assigned their positions again.
 // It then waits for the build of the rest, so that a shard that has moved or restarted does not serve its filters by full passes.
 func (s *Shard) AddRebuiltRows(ctx context.Context, view *replica.View) {
+	s.discardOtherHistory(ctx)
 	s.mutex.Lock()
 	checkpoint := view.Manifest().Checkpoint
 	s.trimColumns(min(s.checkpoint.Swap(checkpoint), checkpoint))

@@ -235,7 +235,9 @@ func (c *Collection) restoreState() {
 		c.addColumn(termquery.Column{Name: string(stored.Name), Kind: stored.Kind}, min(stored.UseTime, time.Now().Unix()), segments[index])
 	}
 	c.saver.saved = c.takeSnapshot(time.Now())
-	c.startGoroutine(func() { c.discardOtherHistories(state.Branches) })
+	for shardIndex, branch := range state.Branches {
+		c.unverifiedBranches.Store(shardIndex, branch)
+	}
 }
 
 func (c *Collection) openSegment(stored *storedFile) (*segment, error) {
